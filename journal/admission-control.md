@@ -263,3 +263,61 @@ connections each flood a mirror at its normal load. Both are in `AdmissionContro
 
 We expected to need the divisor, but a flood gains more from it than a carrier's users do. The connection's own rank
 also keeps over 99% of the lookups of clients that share their address with a flooding one.
+
+## Fair queueing
+
+Everything above describes release 0.6.0: one load level, with 34 constants that were defined relative to each other. It had five known failures. A flood from
+hundreds of addresses was not contained, nor were refusals to tens. A flood of a high class displaced repair, refresh and large pages. Handshakes of writers, scrapers and
+audits were shed like a browser's. And a saturated processor caused timeouts.
+
+**We had rejected fair queueing because a lookup's cost is unknown beforehand. That was wrong:** the cost can be charged afterwards, as a deficit.
+
+### Options
+
+- **Deficit round robin with a list, as in `fq_codel`.** Not built. With 1,000 addresses and 500 pages a second, a round takes 2 s, and a request may wait 0.5 s. A client is then served
+  in time only while it counts as a new flow, which it is not for 2 s after each page. The row "no credit" below approximates this.
+- **Queue the responses, whose sizes are known.** Not built: a refused lookup would already have cost its disk read or its forwarded section.
+- **Start-time fair queueing.** Chosen. It is the same scheme with an infinitely small quantum, and a client below its share can save up a burst. It costs a tree
+  operation per level, but only while a resource is full. One `FairQueue` serves the uplink in bytes and each event loop in nanoseconds.
+
+### Each part's own gain
+
+Simulated: the real `UplinkScheduler` on the virtual clock of `UplinkSchedulerTest`, 40 Mbit/s, pages of 10 KB, 60 s. Each row removes one part, and changed no other row's figure by
+more than 0.01. The roofline of the stampede is 0.84: handshakes take a thirteenth of the uplink, and 3,600 response heads and refusals a second take 8.6%.
+
+| Part | Traffic; figure | With it | Without it |
+|---|---|---|---|
+| A credit of 100 ms of the uplink | 1,000 addresses send tenfold; lookups within 1 s of clients at half of their share | 0.973 | 0.727 |
+| A subqueue for large responses | One address asks for 8 MB responses; other lookups served | 1.000 | 0.049 |
+| A subqueue for shared addresses | 100 clients behind one address, 400 others, 1.5 times the capacity; served of each group | 0.68; 0.67 | 0.02; 0.83 |
+| Known addresses | Eightfold stampede of distinct clients; audits on new connections within 1 s | 1.000 | 0.000 |
+| CoDel | The same; time until a refusal | 104 ms | 503 ms |
+| The newest of equal clients first | The same; wait of an answered lookup | 0 ms | 106 ms |
+| Closing connections for excess overhead | Three addresses cause 18,000 refusals of 350 bytes a second; other lookups served | 1.000 | 0.009 |
+
+The stampede's timely goodput is 0.835 of the capacity. The subqueue for shared addresses has a price: flooding addresses with several connections each can take it,
+and leave every address four fifths of its max-min share. Nothing tells a carrier's NAT from such an address.
+
+### The processor
+
+A loop's queue is invisible, because it is in the sockets. So once its timer is late, the loop only reads, and serves the queue in one slice per cycle. A slice of fixed length
+cannot work, because most of a forwarded or encrypted answer's cost comes after its handler returns. The slice therefore adapts until a cycle takes 100 ms. In `ProcessorSchedulerTest`,
+where a refusal costs 2% of an answer, over 80% of the capacity is answered within 1 s at 2, 4 and 8 times the capacity, also with 90% of the cost deferred. That ratio is
+an assumption. For a cached page it is near one half, and then only clients that send less can preserve the goodput.
+
+### What failed
+
+- **Charging a refused request's cost against the client's credit,** to tell flooders from others before anyone is served. It raised the clients' timely share only from 0.894 to 0.901, and
+  spread the flooders' shares from 0.92–1.17 of the mean to 0.44–4.2 (`bench flood`, 30 s, a shared machine, one run each). A log of each failure then showed the
+  real cause: waiting requests held all 2,048 permits of `max_concurrent_requests` while the JVM was still compiling. Lookups now take their permit when they start.
+- **Correcting an estimate in the request's own subqueue, up to 50 ms of the uplink.** Slow handlers of 150 KB pages kept that deficit full, and others got 69% of their lookups.
+  The limit is now 10 ms, and a client's requests wait behind its large response.
+- **Calling a queue standing when it has not been empty for 500 ms.** A class at 90% of its share is rarely empty, and lost 3 to 5% of its requests. CoDel's own criterion, the
+  wait, and a weight of 5 instead of 3 for forwarded lookups together left no loss.
+- **An overhead limit of 8 KiB on slow links** closed the connection of an honest client with 80 concurrent requests.
+- **Clearing a client's overhead whenever it is served.** Behind a proxy, one client was served as a shared address and so never reached the limit: 4.6 s of backlog instead of under 1.
+
+### Audits
+
+Not counting "busy" as a failure would keep a mirror online that never answers, and a grace period would only bound that gain. An audit instead repeats its lookup within its usual 5 s,
+and only a verified answer passes. A current mirror also serves the origin's address from the share of known addresses.
