@@ -15,11 +15,11 @@ public enum ServiceClass {
     FORWARDED(Group.NODES, 5, 500),
     /** From an address that {@link AdmissionController#isKnownClient} accepts. */
     KNOWN_HANDSHAKE(Group.NODES, 2, 4000),
-    CLIENT(Group.LOOKUPS, 12, 500),
+    CLIENT(Group.LOOKUPS, 24, 500),
     /** The weight is low, because a handshake costs about as much as the lookup of a client that is connected. */
     HANDSHAKE(Group.LOOKUPS, 1, 500),
     /** On an origin node, whose clients have no alternative and need a connection to receive a Retry-After. */
-    LAST_RESORT_HANDSHAKE(Group.LOOKUPS, 8, 4000),
+    LAST_RESORT_HANDSHAKE(Group.LOOKUPS, 16, 4000),
     REFRESH(Group.REFRESH, 1, 500),
     REPAIR(Group.REPAIR, 1, 10_000);
 

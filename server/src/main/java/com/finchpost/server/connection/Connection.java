@@ -62,6 +62,9 @@ final class Connection {
     /** The shed requests whose refusal is not written yet. Maintained by {@link Exchange}. */
     int shedExchangeCount;
 
+    /** Whether a scheduler has refused a request before. Maintained by {@link Exchange}. */
+    boolean hasExplainedRefusal;
+
     /** Whether the next response advertises HTTP/3. Once per connection suffices, because browsers store it. */
     boolean advertisesHttp3;
 

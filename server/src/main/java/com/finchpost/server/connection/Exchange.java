@@ -349,9 +349,13 @@ final class Exchange {
     }
 
     private void shedRequest(Rejection rejection) {
+        shedRequest(rejection, rejection.getResponse());
+    }
+
+    private void shedRequest(Rejection rejection, Response response) {
         dispatcher.admission.recordRejection(trafficClass, rejection);
         connection.processor.chargeRefusal(ticket);
-        sendResponse(rejection.getResponse());
+        sendResponse(response);
     }
 
     private void refuseLargeBody(Router.Match match) {
@@ -398,7 +402,10 @@ final class Exchange {
 
     private void refuseAfterWait(Rejection rejection) {
         refusedWaitNanos = System.nanoTime() - transferStartNanos;
-        shedRequest(rejection);
+        // A client of 0.6.0 makes up to ten attempts per lookup, and the text is a third of a refusal's bytes.
+        boolean omitsText = connection.hasExplainedRefusal && trafficClass.isUsedByBrowsers();
+        connection.hasExplainedRefusal = true;
+        shedRequest(rejection, omitsText ? rejection.getResponse().withBody() : rejection.getResponse());
     }
 
     private void callHandler(Router.Match match, Handler handler, Request request) {
