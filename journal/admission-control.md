@@ -282,8 +282,8 @@ audits were shed like a browser's. And a saturated processor caused timeouts.
 
 ### Each part's own gain
 
-Simulated: the real `UplinkScheduler` on the virtual clock of `UplinkSchedulerTest`, 40 Mbit/s, pages of 10 KB, 60 s. Each row removes one part, and changed no other row's figure by
-more than 0.01. The roofline of the stampede is 0.84: handshakes take a thirteenth of the uplink, and 3,600 response heads and refusals a second take 8.6%.
+Simulated: the real `UplinkScheduler` on the virtual clock of `UplinkSchedulerTest`, 40 Mbit/s, pages of 10 KB, 60 s. Each row removes one part, and changed no other row's ratio by
+more than 0.01. The roofline of the stampede is 0.84: handshakes then took a thirteenth of the uplink, and 3,600 response heads and refusals a second take 8.6%.
 
 | Part | Traffic; figure | With it | Without it |
 |---|---|---|---|
@@ -316,6 +316,21 @@ an assumption. For a cached page it is near one half, and then only clients that
   wait, and a weight of 5 instead of 3 for forwarded lookups together left no loss.
 - **An overhead limit of 8 KiB on slow links** closed the connection of an honest client with 80 concurrent requests.
 - **Clearing a client's overhead whenever it is served.** Behind a proxy, one client was served as a shared address and so never reached the limit: 4.6 s of backlog instead of under 1.
+- **Charging every response head to the regular subqueue.** Responses of 5 bytes were nearly free in the other subqueues, and their heads raised the backlog to 1.8 s.
+
+### Clients of 0.6.0
+
+`bench overload --limits uplinks` with the client policy of 0.6.0: 3 mirrors of 1.5 Mbit/s, twice their capacity for 15 s, on four cores of a busy machine, one run each.
+The generator fell up to 1.4 s behind in the last row, and 9 s at eight times the capacity, so the timely goodput was not measured reliably.
+
+| Admission | `success_ratio` | `timely_goodput_ratio` | Attempts per lookup |
+|---|---|---|---|
+| Release 0.6.0 | 0.89 | 0.77 | 9.3 |
+| Fair queueing | 0.77 | 0.64 | 10.5 |
+| Also: only a connection's first refusal has a text, and handshakes get 4% instead of 8% | 0.86 | (0.55) | 8.0 |
+
+We had underrated refusals: at ten attempts per lookup there are twenty per answer, and a connection that 0.6.0 closed before TLS had cost nothing. The first two runs also had a stage of
+eight times the capacity. Over both stages, 0.6.0 failed 7 audits, 18 operator requests and 1 write, and marked a mirror offline. Fair queueing had none of these.
 
 ### Audits
 

@@ -96,6 +96,7 @@ final class FairQueue {
         private final long arrivalNanos;
         private final Subqueue subqueue;
         private final Flow connection;
+        private boolean started;
 
         private Job(Ticket ticket, long cost, long arrivalNanos, Subqueue subqueue, Flow connection) {
             this.ticket = ticket;
@@ -151,9 +152,9 @@ final class FairQueue {
         return root.isBacklogged();
     }
 
-    /** A request can outlast the queue in which it started. */
-    boolean ownsJob(Job job) {
-        return job.subqueue.getOwner().equals(this);
+    /** Returns false for a job of an earlier queue, which a request can outlast. */
+    boolean hasStarted(Job job) {
+        return job.started && job.subqueue.getOwner().equals(this);
     }
 
     Job addRequest(Ticket ticket, long cost, long nowNanos) {
@@ -185,11 +186,12 @@ final class FairQueue {
         if (subqueue.deficit <= 0) {
             job = ((Flow) subqueue.clients.selectLeaf()).jobs.getFirst();
             removeJob(job);
-            // Overhead is charged to the regular subqueue, so no other subqueue may clear it while that is far behind.
+            // Refusals are charged to the regular subqueue, so nothing clears them while that is far behind.
             Flow client = findClient(job.ticket, Kind.REGULAR);
             if (client != null && getDeficit(job.ticket.serviceClass) <= quantum) {
                 client.overhead = 0;
             }
+            job.started = true;
             chargeJob(job, job.cost);
         }
         long paidCost = Math.clamp(subqueue.deficit, 0, quantum);
@@ -204,13 +206,16 @@ final class FairQueue {
         job.subqueue.addDeficit(cost);
     }
 
-    /** Charges work that did not pass this queue. If it {@code isOverhead}, {@link #getOverhead} includes it. */
-    void chargeClient(Ticket ticket, long cost, boolean isOverhead) {
+    /** Charges work that did not pass this queue. */
+    void chargeClient(Ticket ticket, long cost) {
         Subqueue subqueue = getSubqueue(ticket.serviceClass, Kind.REGULAR);
-        Flow client = getFlow(subqueue.clients, ticket.clientKey);
-        client.overhead += isOverhead ? cost : 0;
-        client.addService(cost);
+        getFlow(subqueue.clients, ticket.clientKey).addService(cost);
         subqueue.addDeficit(cost);
+    }
+
+    /** Adds a cost that is charged otherwise to {@link #getOverhead}. */
+    void recordOverhead(Ticket ticket, long cost) {
+        getFlow(getSubqueue(ticket.serviceClass, Kind.REGULAR).clients, ticket.clientKey).overhead += cost;
     }
 
     /** Returns the overhead that the client has caused in the ticket's class since it was last served there. */

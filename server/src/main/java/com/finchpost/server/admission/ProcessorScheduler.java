@@ -100,7 +100,8 @@ public final class ProcessorScheduler {
 
     public void chargeRefusal(Ticket ticket) {
         if (queue != null && fullSliceCount > 0) {
-            queue.chargeClient(ticket, REFUSAL_NANOS, true);
+            queue.chargeClient(ticket, REFUSAL_NANOS);
+            queue.recordOverhead(ticket, REFUSAL_NANOS);
         }
     }
 

@@ -158,10 +158,9 @@ public final class UplinkScheduler {
         }
         synchronized (this) {
             long nowNanos = nanoTime.getAsLong();
-            if (!tryChargeUncontended(byteCount, nowNanos)) {
-                FairQueue current = getOrCreateQueue();
-                current.chargeClient(ticket, byteCount, current.isBacklogged() || isBucketFull(nowNanos));
-                serveQueue(current, nowNanos);
+            chargeTicket(ticket, byteCount, nowNanos);
+            if (queue != null && queue.isBacklogged()) {
+                queue.recordOverhead(ticket, byteCount);
             }
         }
     }
@@ -234,10 +233,10 @@ public final class UplinkScheduler {
             return;
         }
         FairQueue current = getOrCreateQueue();
-        if (ticket.uplinkJob != null && current.ownsJob(ticket.uplinkJob)) {
+        if (ticket.uplinkJob != null && current.hasStarted(ticket.uplinkJob)) {
             current.chargeJob(ticket.uplinkJob, byteCount);
         } else {
-            current.chargeClient(ticket, byteCount, false);
+            current.chargeClient(ticket, byteCount);
         }
         serveQueue(current, nowNanos);
     }
