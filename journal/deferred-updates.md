@@ -27,3 +27,15 @@ probably lacks the few most read companies, and understates the share.
 the 2,000 most read companies reach, so "most read first" chose among them by chance. They are now logarithmic above 32.
 
 The last row was not adopted. By [the profile at 60M records](full-scale-mirror.md), 270 more refreshes a second take a fifth of a core, and following 3,000 edits/s already takes 0.58 of the only one.
+
+## A real mirror
+
+`experiments/growth/edit-burst`: 1M records, a page file scaled to 54 MB, 134 lookups/s and 3,000 edits/s for 10 minutes, with the origin in place of the holders. One run, on four saturated cores, and without a run of the old code.
+
+| Minute | 1 | 2 | 3 | 4 | 5 | 6 | 7 |
+|---|---|---|---|---|---|---|---|
+| Local share | 45% | 49% | 50% | 50% | 49% | 49% | 48% |
+| Page file writes, GB/day | 61 | 29 | 17 | 17 | 17 | 17 | 17 |
+
+The share does not fall when the budget runs out in the third minute, but **it misses the target of 60%.** The sampler's connection was refused in the eighth minute. The mirror made 143 refreshes a second, used 76 to 88% of a core, and had at most 504 MiB of `RssAnon`.
+None of 80,029 lookups failed or was wrong. Each company is edited 60 times as often as at 60M records. A first attempt with real holders overloaded the cores and measured nothing.

@@ -178,3 +178,16 @@ The benchmark's own polls were a tenth of the requests. With half as many, a war
 
 Not built: polling only the recently useful upstreams would save about a third of the requests. It would also slow dissemination, and
 a real mirror does not notice 16 requests a second.
+
+## Selecting upstreams among 14,000 mirrors
+
+`Mesh` scanned the directory for each missing link, up to nine times per topic and selection. It now sorts each topic's followers once per change of the directory, and takes the first without failures.
+`experiments/growth/MeshCost.java` gives the share of a core while every connection is refused, in virtual time, from one run each on a busy machine:
+
+| The 14,000 holders are listed as | Own shards | Scanning | Indexed |
+|---|---|---|---|
+| Online | 1; 16; 128 | 0.3; 0.3; 1.4% | 0.1; 0.1; 0.2% |
+| Offline | 1; 16; 128 | 1.5%; 15%; unfinished | 0.1; 0.1; 0.2% |
+
+**Wrong guess: any isolated mirror shows it.** A scan that finds a candidate spends the subscription budget, which limits the scans. Only those that find none were unbounded. So a real mirror with 14,000 seeds and no shards
+(`isolated_mirror.py`) used 2.8 to 3.6% of a core before, and 2.7 to 4.5% after. No whole mirror was measured with a signed directory of that size.

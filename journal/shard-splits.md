@@ -37,3 +37,7 @@ declared but not enforced, and 20 purges added to force flushes) went from 2 to 
 were right (p99 70 ms), and no client asked the origin. The origin sent 2.8 copies of the feed and no repair data; mirrors sent each other
 3.1 MB of it. But at some time a shard had no holder, and a mirror no shard. The cause is not known: the largest company and uncompacted
 files are candidates. With 1,500 records and 20 s, no split happened at all.
+
+**Tenfold growth gives right answers, but coverage is still not shown.** One run of `bench growth --records 4000 --mirrors 50 --rate 30 --duration 210`, with 20% of the mirrors offline and 10% of the rest faulty, went from 2 to 64 shards in
+64 buckets. All 97,440 edits were acknowledged, all 6,372 lookups were right, and the origin sent 6.7 copies of the feed. But its four cores were saturated: the p99 was 6.3 s, and 64% of the lookups reached the origin. At some time a shard had no honest
+holder, and a mirror no shard. At this size the largest company probably exceeds a whole quota of 4 MB; that was not checked.

@@ -1,7 +1,6 @@
 package com.finchpost.benchmark.network;
 
 import static com.google.common.base.Preconditions.checkArgument;
-import static java.util.Objects.requireNonNull;
 
 import com.finchpost.client.NetworkProfile;
 import com.finchpost.harness.cluster.ClusterNode;
@@ -35,9 +34,11 @@ import java.math.RoundingMode;
 import java.nio.file.Path;
 import java.time.Clock;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Grows a dataset to ten times the records for which its network was created, under read load and the reference faults, on
@@ -52,8 +53,10 @@ public record GrowthBenchmark(Dataset dataset, int mirrorCount, int lookupsPerSe
     /** Makes the imported shards fill about half of a quota. */
     private static final long QUOTA_BYTES_PER_RECORD = 1_000;
 
-    /** Edits add no company, so the buckets start with the 57 companies that 2^20 buckets have at 600M records. */
-    private static final long RECORDS_PER_BUCKET = 570;
+    /** As in a network that was created for 60M records. Edits add reviews to its companies, but no company. */
+    private static final long RECORDS_PER_BUCKET = 57;
+
+    private static final int MAX_SCRAPE_ATTEMPTS = 10;
 
     private static final String REPAIR_METRIC = "finchpost_repair_served_bytes_total";
 
@@ -193,9 +196,12 @@ public record GrowthBenchmark(Dataset dataset, int mirrorCount, int lookupsPerSe
 
         private static long sumCounter(LocalCluster cluster, List<ClusterNode> nodes, String name) {
             return nodes.stream()
-                    .mapToLong(node -> requireNonNull(
-                                    cluster.getProbe().fetchMetrics(node).join().get(name),
-                                    () -> node.id() + " did not report " + name)
+                    .mapToLong(node -> Stream.generate(() ->
+                                    cluster.getProbe().fetchMetrics(node).join().get(name))
+                            .limit(MAX_SCRAPE_ATTEMPTS)
+                            .filter(Objects::nonNull)
+                            .findFirst()
+                            .orElseThrow(() -> new IllegalStateException(node.id() + " did not report " + name))
                             .longValue())
                     .sum();
         }
