@@ -150,7 +150,7 @@ describe('the extension', () => {
       await badge.clickElement('.next-page');
       await badge.waitForText('[role=status]', /Page 2/);
       const [, secondPage = '', ...others] = await listContents();
-      assert.match(secondPage, /4\.2.*Gute Beratung/);
+      assert.match(secondPage, /4\.2.*Excellent sleeping mat/);
       assert.doesNotMatch(secondPage, /cheapest sleeping mat/);
       assert.deepEqual(others, []);
       assert.deepEqual(await badge.readTexts('.badge .rating'), ['4.2']);
