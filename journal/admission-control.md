@@ -298,6 +298,19 @@ more than 0.01. The roofline of the stampede is 0.84: handshakes then took a thi
 The stampede's timely goodput is 0.835 of the capacity. The subqueue for shared addresses has a price: flooding addresses with several connections each can take it,
 and leave every address four fifths of its max-min share. Nothing tells a carrier's NAT from such an address.
 
+### A real flood
+
+`bench flood --duration 45`: one mirror of 40 Mbit/s with TLS, 1,000 addresses that send 5,670 lookups/s against a capacity of 565, and 100 clients at half of their
+fair share, which connect during the flood. The mirror and the generator shared four cores of a busy machine; one run each.
+
+| Admission | Clients' lookups within 1 s | Answers' share of the uplink | A flooder's bytes against the mean, p1 to p99 | Peak resident memory |
+|---|---|---|---|---|
+| Release 0.6.0 | 0.408 | 0.88 | 0.39 to 1.84 | 340 MiB |
+| Fair queueing | 0.946 | 0.92 | 0.95 to 1.10 | 342 MiB |
+
+That is just below the target of 0.95. In an earlier run's log, most failures came in the first seconds, and the later ones hit clients whose random arrivals had put them above
+the flooders' bytes so far. A longer flood should therefore do better, which we have not measured.
+
 ### The processor
 
 A loop's queue is invisible, because it is in the sockets. So once its timer is late, the loop only reads, and serves the queue in one slice per cycle. A slice of fixed length
