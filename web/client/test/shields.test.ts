@@ -123,6 +123,36 @@ describe('with shields', { concurrency: true }, () => {
     assert.equal((await new Device().lookupShop({ minTimeSource: 'proof' })).timeSource, 'proof');
   });
 
+  it("a demanded proof is the origin's although the session has a delegated one", async () => {
+    const device = new Device();
+    const options = device.createWorkerOptions();
+    device.isOriginUp = false;
+    await device.lookupShop(options);
+    device.isOriginUp = true;
+    const { timeSource } = await device.lookupShop({ ...options, minTimeSource: 'proof' });
+    assert.equal(timeSource, 'proof');
+  });
+
+  it('a restarted worker does not reuse a proof that a newer root has voided', async () => {
+    const device = new Device();
+    const { fleet } = device;
+    const options: Partial<ClientOptions> = {
+      ...device.createWorkerOptions(),
+      clock: new AdjustableClock().readClock,
+      readExternalClocks: () =>
+        Promise.resolve([{ clockId: 'tab', monotonicMs: performance.now() }]),
+    };
+    await device.lookupShop({ ...options, minTimeSource: 'proof' });
+    // All of the device's clocks pause, and no signer is reachable afterwards.
+    const expired = fleet.current;
+    const timestamp = Date.now() + (fleet.timeOffsetMs += EXPIRY_MS);
+    fleet.current = createVersion({ version: expired.version + 1, timestamp });
+    device.intercept = ({ path }) => (path === '/v1/time' ? refuseRequest() : undefined);
+    await assert.rejects(device.lookupShop(options), /may not be used/);
+    fleet.current = expired;
+    await assert.rejects(device.lookupShop(options), /may not be used/);
+  });
+
   it('no fallback applies by default', async () => {
     const device = new Device();
     await device.lookupShop({ minTimeSource: 'proof' });
@@ -162,6 +192,16 @@ describe('with shields', { concurrency: true }, () => {
     assert.equal((await device.lookupShop()).timeSource, 'proof');
     device.isOriginUp = false;
     assert.equal((await device.lookupShop()).timeSource, 'delegated_proof');
+  });
+
+  it("a fast clock gets the origin's proof from the answering node after a failed search", async () => {
+    const device = new Device(HOUR_MS);
+    device.isOriginUp = false;
+    const client = await device.openClient();
+    await assert.rejects(client.lookupCompanies(SHOP), /the shield's time/);
+    device.isOriginUp = true;
+    device.intercept = ({ nodeId }) => (nodeId === 'origin' ? refuseRequest() : undefined);
+    assert.equal((await client.lookupCompanies(SHOP)).timeSource, 'proof');
   });
 
   for (const errorMs of [-600_000, 600_000]) {

@@ -83,6 +83,8 @@ export class ProofStore {
     for (const name of PROOF_NAMES) {
       if (next[name] !== previous[name]) this.#saveSession({ ...this.#session, [name]: undefined });
     }
+    if (previous.isCovered && !next.isCovered)
+      this.#saveSession({ ...this.#session, isCovered: undefined });
   }
 
   /** Ties the proofs of `readState` to the external clocks that exist now. */

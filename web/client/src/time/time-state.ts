@@ -129,7 +129,16 @@ export function recordOriginProof(
 export function recordDelegatedProof(state: TimeState, received: TimeSample): TimeState {
   if (isOvertaken(state, received)) return state;
   const { outage } = state;
-  return { ...state, delegatedProof: received, outage: outage && { ...outage, missing: 'origin' } };
+  const origin = findCoveredOriginProof(state);
+  return {
+    ...state,
+    // A time beyond the origin's bound shows that both clocks were paused since that proof.
+    isCovered:
+      !!origin &&
+      received.timestamp - computeSlewedUpperBound(origin, received.reading) <= MAX_DIVERGENCE_MS,
+    delegatedProof: received,
+    outage: outage && { ...outage, missing: 'origin' },
+  };
 }
 
 /** Voids the proofs of an earlier key epoch than `recoveryEpoch`, whose key was stolen. */

@@ -77,7 +77,11 @@ export class TimeSynchronizer {
     const { originProof, isCovered, delegatedProof } =
       await this.proofStore.loadProofs(recoveryEpoch);
     const now = this.clock();
-    let state: TimeState = { ...rules.INITIAL_STATE, delegatedProof };
+    let state: TimeState = {
+      ...rules.INITIAL_STATE,
+      // A client with other options may have written the session.
+      delegatedProof: this.accepted === 'origin' ? undefined : delegatedProof,
+    };
     if (originProof) state = rules.restoreProof(state, originProof, isCovered, now);
     this.#state = floor ? rules.observeRoot(state, floor, now) : state;
   }
@@ -160,17 +164,15 @@ export class TimeSynchronizer {
    * @throws ClockError if there is no proof and no fallback of at least `minSource` applies
    */
   async awaitClock(answer: PendingAnswer, minSource: TimeSource): Promise<AnswerClock> {
-    const { root, signer, node, connection } = answer;
+    const { root, signer } = answer;
     this.#observeRecovery(signer.verifier.recoveryEpoch);
     const [state, now] = this.#advanceState();
     this.#setState(rules.observeRoot(state, root, now));
     const verdict = await this.#searchUntilBounded(answer, minSource);
     if (verdict.kind === 'bounded') return this.#createClock(verdict);
-    // That node may reach a signer that no search has, or another shield than one that is wrong.
-    await this.#requestProof(connection, signer, this.accepted).catch((error: unknown) => {
-      if (!(error instanceof TransportError)) throw error;
-    });
-    const renewed = this.#judgeRoot(root, node.url, true);
+    let renewed = await this.#renewAtAnsweringNode(answer, this.accepted);
+    if (renewed.kind === 'needs_proof' && renewed.accepted === 'origin')
+      renewed = await this.#renewAtAnsweringNode(answer, renewed.accepted);
     if (renewed.kind === 'bounded') return this.#createClock(renewed);
     throw new ClockError(
       verdict.kind === 'refused'
@@ -213,6 +215,17 @@ export class TimeSynchronizer {
         this.#setState(rules.recordOutage(this.#state, root, requested, this.clock()));
       }
     }
+  }
+
+  /** That node may reach a signer that no search has, or another shield than one that is wrong. */
+  async #renewAtAnsweringNode(
+    { root, signer, node, connection }: PendingAnswer,
+    requested: AcceptedProofs,
+  ): Promise<Verdict> {
+    await this.#requestProof(connection, signer, requested).catch((error: unknown) => {
+      if (!(error instanceof TransportError)) throw error;
+    });
+    return this.#judgeRoot(root, node.url, true);
   }
 
   #narrowAccepted(sufficient: AcceptedProofs): AcceptedProofs {

@@ -149,6 +149,17 @@ class ShieldClientTest {
         assertThat(lookupOnce(configureClient()).timeSource()).isEqualTo(TimeSource.DELEGATED_PROOF);
     }
 
+    @Test
+    void fastClockGetsTheOriginsProofFromTheAnsweringNodeAfterAFailedSearch() throws IOException {
+        clock.stepWall(Duration.ofHours(1));
+        stopOrigin();
+        try (FinchpostClient client = configureClient().build()) {
+            assertThatThrownBy(client.lookupCompany(COMPANY, 0)::join).hasMessageContaining("the shield's time");
+            network.relaysOriginProofs = true;
+            assertThat(client.lookupCompany(COMPANY, 0).join().timeSource()).isEqualTo(TimeSource.PROOF);
+        }
+    }
+
     @ParameterizedTest
     @ValueSource(ints = {-600_000, 600_000})
     void wrongDelegatedTimeCostsNoLookupWhileTheOriginIsDown(int errorMillis) throws IOException {

@@ -91,7 +91,12 @@ record TimeState(
         if (isOvertaken(received)) {
             return this;
         }
-        return withProofs(originProof, isCovered, received)
+        // A time beyond the origin's bound shows that both clocks have paused since that proof.
+        boolean staysCovered = isCovered
+                && originProof != null
+                && received.timestampMillis() - originProof.computeSlewedUpperBound(received.reading())
+                        <= ClockReading.MAX_DIVERGENCE_MILLIS;
+        return withProofs(originProof, staysCovered, received)
                 .withObservations(
                         newestSigned, outage == null ? null : new Outage(outage.newest(), AcceptedProofs.ORIGIN));
     }

@@ -44,7 +44,7 @@ public final class TimeSynchronizer {
     private static final long RENEWAL_RETRY_MILLIS = 60_000;
 
     /** The first may have been running since before the answer's key epoch, and a shield's proof may not suffice. */
-    private static final int MAX_SEARCHES_PER_ANSWER = 3;
+    static final int MAX_SEARCHES_PER_ANSWER = 3;
 
     /** Requests share a nonce for this long, which raises the upper bound on the present by at most as much. */
     private static final long MAX_NONCE_AGE_MILLIS = 1_000;
@@ -157,14 +157,16 @@ public final class TimeSynchronizer {
      */
     public AnswerClock awaitClock(PendingAnswer pending) throws AttemptException, InterruptedException {
         RootTime root = toRootTime(pending.getAnswer().root());
-        String nodeUrl = pending.getNode().url();
         long recoveryEpoch =
                 Math.max(trust.getSnapshot().recoveryEpoch(), pending.getChain().findRecoveryEpoch());
         bound.updateState((state, now) -> state.observeRecovery(recoveryEpoch).observeRoot(root, now));
         Verdict verdict = searchUntilBounded(root, pending);
         if (!(verdict instanceof Verdict.Bounded)) {
-            requestProofFromAnsweringNode(pending);
-            Verdict renewed = bound.judgeRoot(root, nodeUrl, true);
+            Verdict renewed = renewAtAnsweringNode(root, pending, accepted);
+            if (renewed instanceof Verdict.NeedsProof(AcceptedProofs sufficient)
+                    && sufficient == AcceptedProofs.ORIGIN) {
+                renewed = renewAtAnsweringNode(root, pending, sufficient);
+            }
             verdict = renewed instanceof Verdict.Bounded ? renewed : verdict;
         }
         return switch (verdict) {
@@ -233,14 +235,16 @@ public final class TimeSynchronizer {
     }
 
     /** That node may reach a signer that no search has, or another shield than one that is wrong. */
-    private void requestProofFromAnsweringNode(PendingAnswer pending) throws AttemptException, InterruptedException {
+    private Verdict renewAtAnsweringNode(RootTime root, PendingAnswer pending, AcceptedProofs requested)
+            throws AttemptException, InterruptedException {
         try {
-            var _ = requestProof(pending.getNode(), accepted, false, REQUEST_TIMEOUT);
+            var _ = requestProof(pending.getNode(), requested, false, REQUEST_TIMEOUT);
         } catch (AttemptException e) {
             if (e.getRejection().isPresent()) {
                 throw e;
             }
         }
+        return bound.judgeRoot(root, pending.getNode().url(), true);
     }
 
     private boolean isSignerMissing(AcceptedProofs requested) {
