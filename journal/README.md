@@ -17,6 +17,7 @@ that time; [docs/performance.md](../docs/performance.md) has the current ones. [
 - [Forwarding or direct routing](routing.md)
 - [Extension design](extension-design.md)
 - [Where the extension's lookup spends its time](extension-lookup.md)
+- [Recognising shops](shop-detection.md)
 - [A second verifier, in TypeScript](typescript-verifier.md)
 - [The client's time](time.md)
 - [Delegated time in the clients](delegated-time.md)
