@@ -1,9 +1,7 @@
 package com.finchpost.mirror.time;
 
 import com.finchpost.mirror.peer.Hedger;
-import com.finchpost.mirror.peer.HolderTable;
 import com.finchpost.mirror.peer.Peer;
-import com.finchpost.mirror.peer.Service;
 import com.finchpost.protocol.VerificationException;
 import com.finchpost.protocol.codec.Hash;
 import com.finchpost.protocol.note.VerifierKey;
@@ -12,15 +10,18 @@ import com.finchpost.replica.Replica;
 import com.finchpost.replica.feed.FeedCredential;
 import com.finchpost.replica.time.DelegationGrant;
 import com.finchpost.transport.HttpRequest;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Requests a shield's grants from the nearest origin node of its configuration. Those of the directory would not do,
- * because a thief of the online key signs it too, and could then hide a recovery from the shield. Thread-safe.
+ * Requests a shield's grants from the origin nodes of its configuration in turn. A thief of the online key also signs
+ * the directory, and may control the nearest node, so either of those could hide a recovery. Thread-safe.
  */
 final class DelegationRenewer {
     /** Short, so that an outage starts with a whole holdover, and a step of cluster time reaches the shield at once. */
@@ -34,6 +35,7 @@ final class DelegationRenewer {
     private final Replica replica;
     private final Hedger requester;
     private final AtomicBoolean isPending = new AtomicBoolean();
+    private final AtomicInteger requestCount = new AtomicInteger();
     private volatile long lastRequestMillis;
 
     DelegationRenewer(
@@ -60,8 +62,10 @@ final class DelegationRenewer {
         if (isDue && isPending.compareAndSet(false, true)) {
             lastRequestMillis = now.monotonicMillis();
 
+            List<Peer> order = new ArrayList<>(configuredOrigins);
+            Collections.rotate(order, requestCount.getAndIncrement());
             var _ = requester
-                    .requestFirst(new GrantPlan())
+                    .requestFirst(new GrantPlan(order.iterator()))
                     .thenAccept(grant -> signer.acceptGrant(grant, now))
                     .whenComplete((_, _) -> isPending.set(false));
         }
@@ -69,9 +73,11 @@ final class DelegationRenewer {
 
     private final class GrantPlan implements Hedger.Plan<DelegationGrant> {
         private final Hash nonce = TimeRelay.createNonce();
-        private final Iterator<Peer> origins = HolderTable.sortByLatency(
-                        configuredOrigins, origin -> origin.acceptsRequests(Service.LOOKUP))
-                .iterator();
+        private final Iterator<Peer> origins;
+
+        GrantPlan(Iterator<Peer> origins) {
+            this.origins = origins;
+        }
 
         @Override
         public @Nullable Peer selectNext(Hedger.Stage stage) {
@@ -92,7 +98,7 @@ final class DelegationRenewer {
             long keyEpoch = grant.delegation().keyEpoch();
             if (keyEpoch > replica.getTrustRoot().getKeyEpoch()) {
                 // The feed has not delivered that epoch, so it may come from a thief of the earlier key.
-                signer.discardGrant();
+                signer.observeLaterEpoch(keyEpoch);
             }
             grant.verify(replica.selectTrustRoot(keyEpoch), nonce, key);
             return grant;

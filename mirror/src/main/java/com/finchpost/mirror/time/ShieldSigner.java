@@ -30,10 +30,15 @@ final class ShieldSigner implements TimeSource {
     @GuardedBy("this")
     private @Nullable Grant grant;
 
+    @GuardedBy("this")
+    private @Nullable ShownEpoch shownEpoch;
+
     /** This machine's clocks at one moment. */
     record ClockReadings(long monotonicMillis, long wallMillis, long rawMillis) {}
 
     private record Grant(Delegation delegation, Holdover holdover) {}
+
+    private record ShownEpoch(long keyEpoch, long monotonicMillis) {}
 
     /** A time that the delegation allows to be signed now. */
     record SignableTime(Delegation delegation, long timeMillis) {
@@ -54,6 +59,11 @@ final class ShieldSigner implements TimeSource {
 
     /** Replaces the delegation and the time. {@code requestedAt} must precede the request for {@code verified}. */
     synchronized void acceptGrant(DelegationGrant verified, ClockReadings requestedAt) {
+        if (shownEpoch != null
+                && verified.delegation().keyEpoch() < shownEpoch.keyEpoch()
+                && requestedAt.monotonicMillis() - shownEpoch.monotonicMillis() <= Holdover.MAX_MILLIS) {
+            return;
+        }
         grant = new Grant(
                 verified.delegation(),
                 new Holdover(
@@ -63,8 +73,13 @@ final class ShieldSigner implements TimeSource {
                         requestedAt.rawMillis()));
     }
 
-    synchronized void discardGrant() {
+    /**
+     * Discards the grant, and ignores those of an epoch before {@code keyEpoch}, which a compromised origin node can
+     * still issue. That lasts only one holdover, because {@code keyEpoch} is unverified.
+     */
+    synchronized void observeLaterEpoch(long keyEpoch) {
         grant = null;
+        shownEpoch = new ShownEpoch(keyEpoch, clocks.get().monotonicMillis());
     }
 
     /** Returns null if the shield must not sign. That lasts until the next grant, even if its clocks agree again. */

@@ -26,6 +26,8 @@ import com.finchpost.server.TrafficClass;
 import com.finchpost.transport.HttpResponse;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -43,11 +45,18 @@ class ShieldRelayTest extends FleetTestBase {
 
     @BeforeEach
     void startFleet() throws Exception {
-        origin.getServer()
+        serveGrants(origin, () -> originHasRecovered);
+        sealVersion(List.of(), true);
+        shield = startShield("shield-near", "europe");
+        mirror = startMirror("mirror", "europe", List.of());
+    }
+
+    private static void serveGrants(TestOrigin node, BooleanSupplier hasRecovered) {
+        node.getServer()
                 .getHttpServer()
                 .getRouter()
                 .get(DelegationGrant.PATH, TrafficClass.SYNC, Handler.ofImmediate(request -> {
-                    if (originHasRecovered) {
+                    if (hasRecovered.getAsBoolean()) {
                         SigningKey key = TestNetwork.deriveKey("recovered");
                         return Response.ofBinary(new DelegationGrant(
                                         Delegation.sign(TestNetwork.NETWORK_ID, 2, 0, 1, key.getVerifierKey(), key),
@@ -64,9 +73,6 @@ class ShieldRelayTest extends FleetTestBase {
                                     proof)
                             .encode());
                 }));
-        sealVersion(List.of(), true);
-        shield = startShield("shield-near", "europe");
-        mirror = startMirror("mirror", "europe", List.of());
     }
 
     @Test
@@ -163,6 +169,29 @@ class ShieldRelayTest extends FleetTestBase {
         await().atMost(TIMEOUT).untilAsserted(() -> {
             shield.time().renewDelegation();
             assertThatThrownBy(shield.time()::serveConfirmedRoot).hasMessageContaining("no shield");
+        });
+    }
+
+    @Test
+    void compromisedOriginNodeCannotHideARecoveryThatAnotherShows() throws Exception {
+        TestOrigin honest = closeAfterTest(new TestOrigin(directory.resolve("honest"), runtime));
+        var hasRecovered = new AtomicBoolean();
+        serveGrants(honest, hasRecovered::get);
+        addOriginEntry(honest);
+        TestMirror eclipsed = startShield("shield-eclipsed", "europe");
+        hasRecovered.set(true);
+
+        await().atMost(TIMEOUT).untilAsserted(() -> {
+            eclipsed.time().renewDelegation();
+            assertThatThrownBy(eclipsed.time()::serveConfirmedRoot).hasMessageContaining("no shield");
+        });
+        honest.getServer().close();
+        long grantCount = origin.getServer().countRequests(DelegationGrant.PATH);
+        await().atMost(TIMEOUT).until(() -> {
+            assertThat(eclipsed.time().findShieldStatus().orElseThrow().signing())
+                    .isFalse();
+            eclipsed.time().renewDelegation();
+            return origin.getServer().countRequests(DelegationGrant.PATH) >= grantCount + 3;
         });
     }
 

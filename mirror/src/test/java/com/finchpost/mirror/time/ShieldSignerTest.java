@@ -94,6 +94,18 @@ final class ShieldSignerTest {
     }
 
     @Test
+    void laterEpochOfAnOriginNodeExcludesEarlierGrantsForOneHoldover() {
+        signer.observeLaterEpoch(2);
+        advanceClocks(600_000);
+        signer.acceptGrant(createGrant(720_000), readClocks());
+        assertThat(signer.prove(NONCE)).isCompletedExceptionally();
+
+        advanceClocks(1);
+        signer.acceptGrant(createGrant(720_000), readClocks());
+        assertThat(signer.prove(NONCE)).isCompleted();
+    }
+
+    @Test
     void grantForAnotherNonceOrKeyIsRejected() throws Exception {
         DelegationGrant grant = DelegationGrant.decode(createGrant(720_000).encode());
         TrustRoot trustRoot = TestOrigin.NETWORK.trustRoot();
