@@ -1,6 +1,6 @@
 # With an empty retry budget, a lookup repeats busy mirrors instead of trying others
 
-**Found by** a fault schedule (seed 3104, `busy-region`, on six busy cores). Open.
+**Found by** a fault schedule (seed 3104, `busy-region`, on six busy cores).
 
 **Symptom.** 30 of 40 mirrors answered 503, and the origin was unreachable. A Node client, which has the default parameters, asked five busy mirrors
 20 times before it tried two others. The lookup succeeded after 10.9 s. The one before had taken 2.1 s.
@@ -16,6 +16,6 @@ The client's manual describes that exception, but the scenario does not allow it
 | 1 s | 149 | 0 |
 | 2 s | 155 | 0 |
 
-**Fix.** None was attempted. The budget bounds the handshakes of an overload, and the free repeat finds a mirror that was busy once. A change to either needs overload runs.
+**Fix.** With the [health table](../health-table.md), a repeat costs a token like any retry, and the last token buys any attempt.
 
-**Test.** The expected failure `MirrorRediscoveryTest.busyMirrorsGetAQuarterOfTheAttemptsAfterASlowLookup`.
+**Test.** `MirrorRediscoveryTest.busyMirrorsGetAQuarterOfTheAttemptsAfterASlowLookup`.

@@ -1,6 +1,6 @@
 # Lookups fail in the fault schedules although an honest node is serving
 
-**Found by** the fault schedules of [the check for 0.6.0](../history-checker.md#the-check-for-060). Open; no fix has been tried.
+**Found by** the fault schedules of [the check for 0.6.0](../history-checker.md#the-check-for-060).
 
 **Symptom.** Twelve lookups failed despite a witness, on a machine with a load of up to 400. Eleven were TypeScript's, whose devices share one thread.
 Three failed after 15 s, behind a block page of 8 s. Seven reached the deadline of 60 s, and two got no time proof on a wrong clock.
@@ -12,4 +12,6 @@ unreachable ends without asking any again. `SelectionPolicy.advanceFinalRound` r
 after 15 s and 647 attempts: 199 of its 200 mirrors refused connections, and the honest one showed a block page for 8 s from its first request.
 The history does not show whether that mirror had recovered before the search ended. So lack of CPU may not explain everything.
 
-**Test.** The expected failure `SingleSearchTest.mirrorThatRecoversWhileTheTimersAreDelayedIsAskedAgain`.
+**Fix.** The [health table](../health-table.md) excludes the time by which a timer is late from the search and its timeouts. Before a lookup fails, it also asks its best mirror once more. Whether that covers all twelve failures is not established.
+
+**Test.** `SingleSearchTest.mirrorThatRecoversWhileTheTimersAreDelayedIsAskedAgain`.

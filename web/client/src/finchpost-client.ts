@@ -21,7 +21,7 @@ import {
   DEFAULT_PARAMETERS,
   type PolicyParameters,
 } from './policy/policy-parameters.js';
-import { createPriorState, type PolicyState } from './policy/policy-state.js';
+import type { PolicyState } from './policy/policy-state.js';
 import { utf8ToBytes } from './protocol/bytes.js';
 import type { RangeResult } from './protocol/proof-verifier.js';
 import { Query, type TreeName } from './protocol/query.js';
@@ -144,6 +144,7 @@ export class FinchpostClient {
     hints: HintStore,
     policyStore: PolicyStore,
     policyState: PolicyState | undefined,
+    regionPrior: string | undefined,
     directoryState: DirectoryState | undefined,
   ) {
     const { clock = readSystemClock, onAttemptFailure } = options;
@@ -191,11 +192,11 @@ export class FinchpostClient {
       {
         parameters,
         configuredRegion: config.region ?? undefined,
+        regionPrior,
         clock,
         fetch: fetchNode,
         saveState: (state) => policyStore.saveState(state),
         startProbe: (mirror) => this.#background.startProbe(mirror),
-        sendTailProbe: (node) => this.#background.sendTailProbe(node),
         onAttemptFailure,
       },
       this.#directory.getDirectory(),
@@ -239,14 +240,14 @@ export class FinchpostClient {
       DirectoryCache.loadState(hints),
     ]);
     const regionPrior = storedState ? undefined : await readRegionPrior(config, options);
-    const state = regionPrior ? createPriorState(regionPrior) : storedState;
     const client = new FinchpostClient(
       config,
       options,
       trustStore,
       hints,
       policyStore,
-      state,
+      storedState,
+      regionPrior,
       directoryState,
     );
     await Promise.all([client.#time.loadState(), client.#keyEpochMonitor.loadState()]);

@@ -115,16 +115,26 @@ describe('availability', { concurrency: true }, () => {
     await waitForRegion(client, 'europe');
   });
 
-  it('a late answer on an open connection is followed by a tail probe', async () => {
-    const fleet = createFleet({ near: 1 }, () => undefined);
-    // The budget must be full even if the first lookup was slow enough to hedge.
-    const client = await fleet.openClient({ parameters: { refillMillis: 1, tailProbeCount: 1 } });
-    await client.lookupCompanies(SHOP);
-    const hasTailProbe = () =>
-      fleet.listRequests('/v1/root').some(({ nodeId }) => nodeId === 'near-0');
-    fleet.intercept = ({ nodeId }) =>
-      nodeId === 'origin' ? refuseConnection() : waitUntil(hasTailProbe).then(() => undefined);
-    assert.equal(await lookupRegion(client), 'near');
+  it('a download that makes progress outlasts the attempt timeout', async () => {
+    const fleet = createFleet({ near: 1 }, async (request) => {
+      if (request.path !== '/v1/lookup') return undefined;
+      const body = new Uint8Array(await fleet.serveHonestly(request).arrayBuffer());
+      const pull = async (controller: ReadableStreamDefaultController) => {
+        await sleep(1200);
+        controller.enqueue(body);
+        controller.close();
+      };
+      await sleep(1200);
+      return new Response(new ReadableStream({ pull }));
+    });
+    assert.equal(
+      await lookupRegion(await fleet.openClient({ parameters: { attemptTimeoutMillis: 2000 } })),
+      'near',
+    );
+    assert.equal(
+      fleet.listRequests('/v1/lookup').filter(({ nodeId }) => nodeId === 'near-0').length,
+      1,
+    );
   });
 
   it('a region 80 ms away is left for a nearer one', async () => {

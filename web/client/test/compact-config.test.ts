@@ -42,7 +42,7 @@ it('a directory with compact mirrors equals one with the decoded mirrors', () =>
     new Set(directory.regions),
     directory.maxWeight,
     ['asia', 'europe', 'africa', 'mars'].map((region) => new Set(directory.getMirrorsIn(region))),
-    [...mirrors, ...listed, { url: 'https://asia' }].map(({ url }) => directory.findMirror(url)),
+    [...mirrors, ...listed, { url: 'https://asia' }].map(({ url }) => directory.findNode(url)),
     directory.mirrors,
   ];
   assert.deepEqual(describeDirectory(actual), describeDirectory(expected));

@@ -17,6 +17,7 @@ interface Vector {
   readonly parameters: PolicyParameters;
   readonly nodes: readonly string[];
   readonly region?: string;
+  readonly regionPrior?: string;
   readonly steps: readonly string[];
 }
 
@@ -27,7 +28,17 @@ const vectors = JSON.parse(
 
 function parseNode(line: string): NodeEntry {
   const [id, role, region, weight, status, operator] = line.split(' ');
-  return { id, url: id, role, region, weight: Number(weight), status, operator } as NodeEntry;
+  const isShield = role === 'shield';
+  return {
+    id,
+    url: id,
+    role: isShield ? 'mirror' : role,
+    isShield,
+    region,
+    weight: Number(weight),
+    status,
+    operator,
+  } as NodeEntry;
 }
 
 function parseEvent([type = '', ...words]: string[], nodes: readonly NodeEntry[]): PolicyEvent {
@@ -38,6 +49,7 @@ function parseEvent([type = '', ...words]: string[], nodes: readonly NodeEntry[]
     searchId,
     node: nodes.find(({ id }) => id === nodeId),
     roundTripMillis: Number(first),
+    queueMillis: Number(first),
     rootAgeMillis: Number(type === 'ProbeAnswered' ? second : first),
     failure: { kind: first, retryAfterMillis: Number(second) },
   } as PolicyEvent;
@@ -59,7 +71,7 @@ it('has the parameters of the simulated browsers', () => {
   );
 });
 
-for (const { name, parameters, nodes: lines, region, steps } of vectors) {
+for (const { name, parameters, nodes: lines, region, regionPrior, steps } of vectors) {
   it(`decides like the Java policy: ${name}`, () => {
     const nodes = lines.map(parseNode);
     const directory = new NodeDirectory(nodes);
@@ -70,7 +82,15 @@ for (const { name, parameters, nodes: lines, region, steps } of vectors) {
       if (words[0] === 'Start') {
         const state = policy && { ...policy.exportState(), connections: [] };
         const seed = Number(words[1]);
-        policy = new SelectionPolicy(parameters, directory, region, state, seed, Number(time));
+        policy = new SelectionPolicy(
+          parameters,
+          directory,
+          region,
+          regionPrior,
+          state,
+          seed,
+          Number(time),
+        );
       } else if (words[0] === 'Export') {
         const state: unknown = JSON.parse(JSON.stringify(policy?.exportState()));
         assert.deepEqual(state, JSON.parse(words[1] ?? ''));

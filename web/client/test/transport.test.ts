@@ -159,7 +159,7 @@ it('Node reports the progress of a request, and closes its connection after a ti
   const { signal } = new AbortController();
   const connection = new NodeConnection(fetch, url, 3000, signal, (type) => events.push(type));
   await assert.rejects(connection.fetchBody('/v1/root', {}, 1000), { reason: 'timeout' });
-  assert.deepEqual(events, ['Connected', 'ResponseStarted']);
+  assert.deepEqual(events, ['Connected', 'Progressed']);
   await waitUntil(() => sessions.every(({ destroyed }) => destroyed));
 });
 

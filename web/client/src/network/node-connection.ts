@@ -1,4 +1,5 @@
 import { getErrorMessage, TransportError } from '../errors.js';
+import { MIN_PROGRESS_BYTES } from '../policy/policy-event.js';
 import { MAX_NOTE_LENGTH } from '../protocol/signed-note.js';
 import { parseSignedRoot, type SignedRoot } from '../protocol/signed-root.js';
 import {
@@ -10,6 +11,7 @@ import {
 import { UnknownEpochError, VerificationError } from '../protocol/verification-error.js';
 import type { Verifier } from '../protocol/verifier.js';
 
+const QUEUE_TIME_HEADER = 'finchpost-queue-ms';
 const MAX_GET_PARAMETER_LENGTH = 6000;
 /** Asks the node to close the connection after its response, which a browser cannot do itself. */
 export const CLOSE_PARAMETER = { close: '1' };
@@ -35,14 +37,14 @@ export interface CandidateTrust {
   readonly chain: readonly TrustRoot[];
 }
 
-/** HTTP requests to one untrusted node, each with a whole-response deadline and a size cap. */
+/** HTTP requests to one untrusted node, each with a size cap and an optional whole-response deadline. */
 export class NodeConnection {
   constructor(
     private readonly fetch: FetchFunction,
     private readonly baseUrl: string,
-    private readonly timeoutMs: number,
+    private readonly timeoutMs: number | undefined,
     private readonly signal: AbortSignal,
-    private readonly reportProgress?: (type: 'Connected' | 'ResponseStarted') => void,
+    private readonly reportProgress?: (type: 'Connected' | 'Progressed') => void,
   ) {}
 
   async fetchBody(
@@ -53,19 +55,22 @@ export class NodeConnection {
     return (await this.fetchResponse(path, parameters, sizeCap)).body;
   }
 
-  /** `dateMs` is the `Date` header, or NaN. `timeProof` is the `Time-Proof` header, unverified. */
+  /** `dateMs` is the `Date` header, or NaN. `timeProof` is the `Time-Proof` header, unverified. `queueMs` is the reported queue time, or 0. */
   async fetchResponse(
     path: string,
     parameters: Record<string, string>,
     sizeCap: number,
-  ): Promise<{ body: Uint8Array; dateMs: number; timeProof: string | null }> {
+  ): Promise<{ body: Uint8Array; dateMs: number; timeProof: string | null; queueMs: number }> {
     const encoded = new URLSearchParams(parameters).toString();
     const isPost = encoded.length > MAX_GET_PARAMETER_LENGTH;
     const deadline = new AbortController();
-    const timer = setTimeout(
-      () => deadline.abort(new DOMException('timeout', 'TimeoutError')),
-      this.timeoutMs,
-    );
+    const timer =
+      this.timeoutMs === undefined
+        ? undefined
+        : setTimeout(
+            () => deadline.abort(new DOMException('timeout', 'TimeoutError')),
+            this.timeoutMs,
+          );
     try {
       const response = await this.fetch(
         this.baseUrl + path + (isPost || !encoded ? '' : `?${encoded}`),
@@ -81,11 +86,16 @@ export class NodeConnection {
           onConnected: () => this.reportProgress?.('Connected'),
         },
       );
-      this.reportProgress?.('ResponseStarted');
+      this.reportProgress?.('Progressed');
       if (response.status === 200) {
         const dateMs = Date.parse(response.headers.get('Date') ?? '');
         const timeProof = response.headers.get('Time-Proof');
-        return { body: await readBody(response, sizeCap), dateMs, timeProof };
+        const queueMs = Math.max(
+          0,
+          Math.floor(Number(response.headers.get(QUEUE_TIME_HEADER))) || 0,
+        );
+        const body = await readBody(response, sizeCap, () => this.reportProgress?.('Progressed'));
+        return { body, dateMs, timeProof, queueMs };
       }
       if (response.status === 409) throw new BehindError(await readBody(response, MAX_NOTE_LENGTH));
       const retryAfterMs = 1000 * (Number(response.headers.get('Retry-After')) || 0);
@@ -167,16 +177,25 @@ export async function fetchSignedRoot(
   return { root, signer };
 }
 
-async function readBody(response: Response, sizeCap: number): Promise<Uint8Array> {
+async function readBody(
+  response: Response,
+  sizeCap: number,
+  onProgress?: () => void,
+): Promise<Uint8Array> {
   const reader = response.body?.getReader();
   const chunks: Uint8Array[] = [];
   let length = 0;
+  let reportedLength = 0;
   for (let chunk = await reader?.read(); chunk?.value; chunk = await reader?.read()) {
     length += chunk.value.length;
     if (length > sizeCap) {
       throw new VerificationError('malformed', `body exceeds the size cap of ${sizeCap} bytes`);
     }
     chunks.push(chunk.value);
+    if (length - reportedLength >= MIN_PROGRESS_BYTES) {
+      reportedLength = length;
+      onProgress?.();
+    }
   }
   // Not concatBytes(...chunks): the node controls the chunk count, and could overflow the stack.
   const body = new Uint8Array(length);

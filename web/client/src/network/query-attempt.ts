@@ -114,7 +114,7 @@ export async function runQueryAttempt(
         .verifyAnswer(body, query, tree, attempt.searchSignal)
         .finally(() => (verificationMs = performance.now() - startedMs));
     });
-    attempt.reportVerified();
+    attempt.reportVerified(response.queueMs);
     if (nonce && timeProof) await time.recordAttachedProof(timeProof, nonce, signer);
     const clock = await time.awaitClock(
       { root: answer.root, date, signer, node, connection },

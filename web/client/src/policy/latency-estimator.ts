@@ -4,54 +4,42 @@ import type { PolicyParameters } from './policy-parameters.js';
 export const ORIGIN_REGION = '';
 /** TCP and TLS. */
 export const HANDSHAKE_ROUND_TRIPS = 2;
-/** A mirror that forwards the query to a holder needs a second round trip. */
-const FORWARDED_ROUND_TRIPS = 2;
+export const SAMPLE_COUNT = 16;
+const INITIAL_ROUND_TRIP_MILLIS = 40;
 
-/** The recent response times in the region that the client uses, the delays that follow, and the nearest region. */
+/** The recent response times in the region that the client uses, the delays that follow from them, and the nearest region. */
 export class LatencyEstimator {
   samplesMillis: number[] = [];
-  /** The region of the last winner, and of the samples. */
-  currentRegion: string | undefined;
-  homeRoundTripMillis = 0;
   readonly isHomeConfigured: boolean;
-
-  /** @param homeRegion the configured region, or else the nearest one that has been measured */ /** The home region, while its last TCP handshake took at most `nearbyMillis`. A mirror's queue does not delay one. */
-  #nearbyRegion: string | undefined;
+  /** The region of the first preferred node, and of the samples. */
+  currentRegion: string | undefined;
+  /** The configured region, or else the nearest one that has been measured, or else the prior. */
+  homeRegion: string | undefined;
+  homeRoundTripMillis: number;
+  /** The queue time that the last winner reported. */
+  queueMillis = 0;
 
   constructor(
     private readonly parameters: PolicyParameters,
-    public homeRegion: string | undefined,
+    configuredRegion: string | undefined,
+    regionPrior: string | undefined,
   ) {
-    this.isHomeConfigured = homeRegion !== undefined;
+    this.isHomeConfigured = configuredRegion !== undefined;
+    this.homeRegion = configuredRegion ?? regionPrior;
+    // A prior counts as distant until it has been measured.
+    this.homeRoundTripMillis = parameters.nearbyMillis + 1;
   }
 
-  /** @param sampleMillis a response time without a handshake */
+  /** `sampleMillis` is a response time without a handshake. */
   addSample(region: string, sampleMillis: number): void {
-    const earlierMillis = region === this.currentRegion ? this.samplesMillis : [];
+    if (region !== this.currentRegion) this.samplesMillis = [];
     this.currentRegion = region;
-    if (this.homeRegion === undefined && this.#nearbyRegion !== undefined) {
-      this.homeRegion = this.#nearbyRegion;
-      this.homeRoundTripMillis = this.parameters.nearbyMillis;
-    }
-    this.samplesMillis = [...earlierMillis, sampleMillis].slice(-this.parameters.sampleCount);
-    if (
-      !this.isHomeConfigured &&
-      region !== ORIGIN_REGION &&
-      ((this.homeRegion ?? region) === region ||
-        this.getRoundTripMillis() < this.homeRoundTripMillis)
-    ) {
-      this.adoptCurrentRegion();
-    }
-  }
-
-  recordConnectTime(region: string, connectMillis: number): void {
-    if (region === this.homeRegion || (this.homeRegion ?? this.#nearbyRegion) === undefined) {
-      this.#nearbyRegion = connectMillis <= this.parameters.nearbyMillis ? region : undefined;
-    }
-  }
-
-  isHomeNearby(): boolean {
-    return this.#nearbyRegion !== undefined && this.#nearbyRegion === this.homeRegion;
+    this.samplesMillis = [...this.samplesMillis, sampleMillis].slice(-SAMPLE_COUNT);
+    const isNearest =
+      this.homeRegion === undefined ||
+      region === this.homeRegion ||
+      this.getRoundTripMillis() < this.homeRoundTripMillis;
+    if (!this.isHomeConfigured && !this.usesOrigin() && isNearest) this.adoptCurrentRegion();
   }
 
   adoptCurrentRegion(): void {
@@ -63,60 +51,47 @@ export class LatencyEstimator {
     return this.currentRegion === ORIGIN_REGION;
   }
 
-  /** The region in which a search looks first. */
+  isAway(): boolean {
+    return this.homeRegion !== this.currentRegion;
+  }
+
+  isLoaded(): boolean {
+    return this.queueMillis >= this.parameters.loadedQueueMillis;
+  }
+
+  /** Returns the region in which a search looks first, if one is known. */
   getSearchRegion(): string | undefined {
     return this.usesOrigin() ? this.homeRegion : (this.currentRegion ?? this.homeRegion);
   }
 
-  /** Forwarding, queues and lost packets only add to a response time, so the least is the round trip. */
+  /** Forwarding, queues and lost packets only ever add to a response time, so the least is the round trip. */
   getRoundTripMillis(): number {
     return this.samplesMillis.length === 0
-      ? this.parameters.initialRoundTripMillis
+      ? INITIAL_ROUND_TRIP_MILLIS
       : Math.min(...this.samplesMillis);
   }
 
-  /** The delay of the nearby round after a request on an open connection. A tail probe needs it early. */
-  getNearbyDelayMillis(): number {
-    const { tailProbeCount, hedgeMarginMillis } = this.parameters;
-    const warmMillis = this.getWarmDelayMillis();
-    return tailProbeCount === 0
-      ? warmMillis
-      : Math.min(this.getRoundTripMillis() + hedgeMarginMillis, warmMillis);
-  }
-
-  /** Without queues, the fastest quarter of the responses takes one round trip. */
-  hasQueueingDelay(): boolean {
-    return (
-      this.#getPercentileMillis(25) > this.getRoundTripMillis() + this.parameters.hedgeMarginMillis
-    );
-  }
-
-  /** The time after which a response on an open connection is late. */
+  /**
+   * Returns the time after which a response on an open connection is late: the median, and one more
+   * round trip for a mirror that forwards the query. Queues count several times, so a client hedges
+   * less as they grow.
+   */
   getWarmDelayMillis(): number {
     const { hedgeMarginMillis, minHedgeMillis, maxDelayMillis } = this.parameters;
-    const delayMillis = FORWARDED_ROUND_TRIPS * this.#getPercentileMillis() + hedgeMarginMillis;
+    const roundTripMillis = this.getRoundTripMillis();
+    const sorted = [...this.samplesMillis].sort((first, second) => first - second);
+    const medianMillis = sorted[Math.floor((sorted.length - 1) / 2)] ?? roundTripMillis;
+    const delayMillis =
+      medianMillis +
+      Math.max(roundTripMillis, medianMillis - roundTripMillis) +
+      4 * this.queueMillis +
+      hedgeMarginMillis;
     return Math.max(minHedgeMillis, Math.min(delayMillis, maxDelayMillis));
   }
 
-  /** The time after which a response on a new connection is late. */
+  /** Returns the time after which a response on a new connection is late. */
   getColdDelayMillis(): number {
-    return this.getWarmDelayMillis() + this.getHandshakeMillis();
-  }
-
-  getHandshakeMillis(): number {
-    const millis = HANDSHAKE_ROUND_TRIPS * this.#getPercentileMillis();
-    return Math.min(millis, this.parameters.maxDelayMillis);
-  }
-
-  /** The time after which a response from another region on a new connection is late. */
-  getLaterDelayMillis(): number {
-    return Math.max(this.parameters.laterHedgeMillis, this.getColdDelayMillis());
-  }
-
-  /** Unlike the round trip, this rises with the mirrors' queues, so a client hedges less in an overload. */
-  #getPercentileMillis(percentile = this.parameters.hedgePercentile): number {
-    const sorted = this.samplesMillis.toSorted((left, right) => left - right);
-    const index = Math.floor(((sorted.length - 1) * percentile) / 100);
-    return sorted[index] ?? this.parameters.initialRoundTripMillis;
+    const handshakeMillis = HANDSHAKE_ROUND_TRIPS * this.getRoundTripMillis();
+    return this.getWarmDelayMillis() + Math.min(handshakeMillis, this.parameters.maxDelayMillis);
   }
 }

@@ -8,11 +8,14 @@ export interface NodeEntry extends NodeAddress {
   readonly role: NodeRole;
   readonly status: 'online' | 'offline' | 'delisted';
   readonly operator?: string;
+  /** A shield has the role `mirror`. */
+  readonly isShield?: boolean;
 }
 
 /** Every node that a client knows. Immutable. */
 export class NodeDirectory {
   readonly origins: readonly NodeEntry[];
+  readonly shields: readonly NodeEntry[];
   readonly regions: readonly string[];
   readonly maxWeight: number;
   readonly #nodesByUrl = new Map<string, NodeEntry>();
@@ -27,7 +30,8 @@ export class NodeDirectory {
     private readonly compact?: CompactMirrors,
   ) {
     nodes.forEach((node) => this.#nodesByUrl.set(node.url, node));
-    const listed = nodes.filter(({ role }) => role === 'mirror');
+    const listed = nodes.filter((node) => this.isMirror(node));
+    this.shields = nodes.filter((node) => this.isShield(node));
     this.origins = nodes.filter(({ role }) => role === 'origin');
     this.#listedByRegion = groupByRegion(listed);
     this.regions = [...new Set([...(compact?.regions ?? []), ...this.#listedByRegion.keys()])];
@@ -37,16 +41,12 @@ export class NodeDirectory {
     );
   }
 
-  get hasMirrors(): boolean {
-    return this.regions.length > 0;
-  }
-
-  /** Decodes every region, so only a search that leaves its region may read it. */
+  /** The volunteers' mirrors. Decodes every region, so only a search that leaves its region may read it. */
   get mirrors(): readonly NodeEntry[] {
     this.#mirrors ??= mergeByUrl(
       createEntries('mirror', this.compact?.decodeAll() ?? []),
       this.nodes,
-    ).filter(({ role }) => role === 'mirror');
+    ).filter((node) => this.isMirror(node));
     return this.#mirrors;
   }
 
@@ -64,11 +64,19 @@ export class NodeDirectory {
     return mirrors;
   }
 
-  findMirror(url: string): NodeEntry | undefined {
+  findNode(url: string): NodeEntry | undefined {
     const node = this.#nodesByUrl.get(url);
-    if (node) return node.role === 'mirror' ? node : undefined;
+    if (node) return node;
     const address = this.compact?.findMirror(url);
     return address && createEntries('mirror', [address])[0];
+  }
+
+  isMirror(node: NodeEntry): boolean {
+    return node.role === 'mirror' && !node.isShield;
+  }
+
+  isShield(node: NodeEntry): boolean {
+    return node.role === 'mirror' && !!node.isShield;
   }
 
   isOrigin(node: NodeEntry): boolean {

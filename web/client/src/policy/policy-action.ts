@@ -7,10 +7,13 @@ export type SearchAction = { readonly searchId: number } &
     | {
         readonly type: 'StartAttempt';
         readonly node: NodeEntry;
-        readonly timeoutMillis: number;
         readonly needsPreflight: boolean;
       }
     | { readonly type: 'CancelAttempt'; readonly node: NodeEntry }
+    /** Cancels an attempt that has made no progress for `timeoutMillis`. The policy has recorded the failure. */
+    | { readonly type: 'TimeOutAttempt'; readonly node: NodeEntry; readonly timeoutMillis: number }
+    /** Nodes have refused the lookup and none is expected to answer, so it stops counting toward the concurrency limit. */
+    | { readonly type: 'ReportStalled' }
     /** Replaces the search's timer. */
     | { readonly type: 'SetTimer'; readonly dueMillis: number }
     /** The nodes that a time search may ask gave no proof in time. Its pending attempts continue. */
@@ -23,9 +26,4 @@ export type SearchAction = { readonly searchId: number } &
 export type PolicyAction =
   | SearchAction
   /** Sends a small verifiable query twice, because only the second response is free of a handshake. */
-  | { readonly type: 'StartProbe'; readonly node: NodeEntry }
-  /**
-   * Requests the root on the connection of a late attempt, and ignores the response. Its packets let
-   * TCP detect the loss of an earlier one without waiting for the retransmission timeout.
-   */
-  | { readonly type: 'SendTailProbe'; readonly node: NodeEntry };
+  | { readonly type: 'StartProbe'; readonly node: NodeEntry };

@@ -1,191 +1,158 @@
-import { ExpiryTable } from './expiry-table.js';
-import { type Failure, isTemporary } from './failure.js';
-import { LatencyEstimator } from './latency-estimator.js';
+import { CircuitBreaker } from './circuit-breaker.js';
+import type { Failure } from './failure.js';
+import { HealthTable } from './health-table.js';
+import type { LatencyEstimator } from './latency-estimator.js';
 import type { NodeDirectory, NodeEntry } from './node-directory.js';
+import { NodeSelector } from './node-selector.js';
 import type { PolicyAction } from './policy-action.js';
 import type { PolicyParameters } from './policy-parameters.js';
 import { RetryBudget } from './retry-budget.js';
-import { type Attempt, NEVER, type Search } from './search.js';
+import type { Attempt, Search } from './search.js';
 import { SeededRandom } from './seeded-random.js';
 
-/** What the schedules of one client share: its knowledge of the nodes, its searches, and the actions of the present event. */
+/** A repeated attempt, or one after a preflight, gets this many timeouts: its node or the link may be slow. */
+const SLOW_TIMEOUT_FACTOR = 4;
+
+/** What the schedules of one client share: its knowledge of the nodes, its attempts, and the actions of the present event. */
 export class PolicyContext {
   readonly random: SeededRandom;
-  readonly latency: LatencyEstimator;
+  readonly table: HealthTable;
+  readonly selector: NodeSelector;
   readonly budget: RetryBudget;
-  /** The last mirrors that won, newest first. */
-  preferredUrls: readonly string[] = [];
-  /** When each mirror last won. An attempt that starts later and finds the mirror unreachable removes the entry. */
-  readonly winMillisByUrl = new Map<string, number>();
-  readonly connections: ExpiryTable;
-  readonly penalties: ExpiryTable;
-  /** Oldest first. */
-  readonly searchesById = new Map<number, Search>();
-  // Thousands of refused lookups can be waiting for their timers, so a common event must not visit them all.
-  readonly lookups = new Set<Search>();
-  readonly timeSearches = new Set<Search>();
-  /** Includes every lookup with a pending attempt. */
-  readonly #activeLookups = new Set<Search>();
-  /** Includes every lookup that awaits a mirror. Thousands of refused ones can await a silent origin alone. */
-  readonly #mirrorLookups = new Set<Search>();
+  readonly breaker: CircuitBreaker;
   readonly actions: PolicyAction[] = [];
+  /** The number of lookups that await each node, in the order of the first. */
+  readonly pendingByUrl = new Map<string, { readonly node: NodeEntry; count: number }>();
+  lookupCount = 0;
+  /** For how long lookups have been pending since one was answered. */
+  stallMillis = 0;
+  /** From when a client that the origin has answered starts its lookups there. */
+  originPreferenceMillis = 0;
 
   constructor(
     readonly parameters: PolicyParameters,
     public directory: NodeDirectory,
-    configuredRegion: string | undefined,
+    readonly latency: LatencyEstimator,
     seed: number,
     public nowMillis: number,
   ) {
     this.random = new SeededRandom(seed);
-    this.latency = new LatencyEstimator(parameters, configuredRegion);
-    this.budget = new RetryBudget(parameters, nowMillis);
-    this.connections = new ExpiryTable(parameters.preferredCount);
-    this.penalties = new ExpiryTable(parameters.penaltyCount);
-  }
-
-  isConnected({ url }: NodeEntry): boolean {
-    return this.connections.getRemainingMillis(url, this.nowMillis) > 0;
+    this.table = new HealthTable(this);
+    this.selector = new NodeSelector(this);
+    this.budget = new RetryBudget(this);
+    this.breaker = new CircuitBreaker(this);
   }
 
   needsConnection(node: NodeEntry): boolean {
-    return !this.isConnected(node) && !this.budget.isConnecting(node);
+    return !this.table.isConnected(node) && !this.budget.isConnecting(node);
   }
 
-  computeCost(node: NodeEntry): number {
-    return this.needsConnection(node) ? this.parameters.connectionTokens : 1;
+  /** Whether the client may spend the mirrors' capacity on hedges and probes. */
+  hasSpareCapacity(): boolean {
+    const { latency, breaker } = this;
+    return !latency.isLoaded() && !breaker.wasRecentlyRefused() && !breaker.isOverloaded();
   }
 
-  getPenaltyMillis({ url }: NodeEntry): number {
-    return this.penalties.getRemainingMillis(url, this.nowMillis);
+  computeStallMillis(search: Search): number {
+    return Math.max(this.stallMillis, this.nowMillis - search.startMillis);
   }
 
-  /** Records the end of a request that was not cancelled. */
-  recordResponse(node: NodeEntry, hasResponded: boolean): void {
-    this.budget.recordConnectionEnd(node, this.nowMillis);
-    if (!hasResponded) this.connections.removeExpiry(node.url);
-    else this.connections.setExpiry(node.url, this.nowMillis + this.parameters.keepAliveMillis);
-  }
-
-  extendPenalty(node: NodeEntry, durationMillis: number): void {
-    const millis = Math.max(durationMillis, this.getPenaltyMillis(node));
-    this.penalties.setExpiry(node.url, this.nowMillis + millis);
-  }
-
-  /** A mirror that is busy, behind or unreachable stays preferred, since leaving each one adds handshakes to an overload. */
-  penalizeMirror(mirror: NodeEntry, failure: Failure): void {
-    const { penaltyMillis, demotionMillis } = this.parameters;
-    if (isTemporary(failure)) {
-      this.extendPenalty(mirror, Math.min(failure.retryAfterMillis, penaltyMillis));
-    } else if (failure.kind === 'unreachable') {
-      this.extendPenalty(mirror, penaltyMillis);
-    } else if (failure.kind !== 'unjudged') {
-      this.extendPenalty(mirror, failure.kind === 'forged' ? demotionMillis : penaltyMillis);
-      this.preferredUrls = this.preferredUrls.filter((url) => url !== mirror.url);
-    }
-  }
-
-  isDemoted(mirror: NodeEntry): boolean {
-    return this.getPenaltyMillis(mirror) > this.parameters.penaltyMillis;
-  }
-
-  /** One valid answer ends a penalty, but not a demotion. */
-  preferMirror(mirror: NodeEntry): void {
-    if (!this.isDemoted(mirror)) this.penalties.removeExpiry(mirror.url);
-    this.winMillisByUrl.set(mirror.url, this.nowMillis);
-    const urls = new Set([mirror.url, ...this.preferredUrls]);
-    this.preferredUrls = [...urls].slice(0, this.parameters.preferredCount);
-  }
-
-  /** The preferred mirrors of the region in which a search looks first. */
-  listPreferred(): NodeEntry[] {
-    return this.preferredUrls
-      .flatMap((url) => this.directory.findMirror(url) ?? [])
-      .filter(({ region }) => region === this.latency.getSearchRegion());
-  }
-
-  addSearch(search: Search): void {
-    this.searchesById.set(search.id, search);
-    (search.isLookup ? this.lookups : this.timeSearches).add(search);
-  }
-
-  removeSearch(search: Search): void {
-    this.searchesById.delete(search.id);
-    (search.isLookup ? this.lookups : this.timeSearches).delete(search);
-    this.#activeLookups.delete(search);
-    this.#mirrorLookups.delete(search);
-  }
-
-  /** The lookups with a pending attempt, oldest first. */
-  listActiveLookups(): Search[] {
-    for (const search of this.#activeLookups) {
-      if (search.attemptsByUrl.size === 0) this.#activeLookups.delete(search);
-    }
-    return [...this.#activeLookups].sort((left, right) => left.id - right.id);
-  }
-
-  /** The nodes that lookups are waiting for. */
-  listLookupNodes(): NodeEntry[] {
-    return this.listActiveLookups().flatMap((search) =>
-      search.listAttempts().map(({ node }) => node),
+  prefersOrigin(): boolean {
+    return (
+      this.latency.usesOrigin() &&
+      this.nowMillis >= this.originPreferenceMillis &&
+      !this.breaker.isOverloaded()
     );
   }
 
-  /** The mirrors that lookups are waiting for, oldest lookup first. */
-  listLookupMirrors(): NodeEntry[] {
-    const mirrors: NodeEntry[] = [];
-    for (const search of [...this.#mirrorLookups].sort((left, right) => left.id - right.id)) {
-      const attempts = search.listAttempts().filter(({ node }) => !this.directory.isOrigin(node));
-      if (attempts.length === 0) this.#mirrorLookups.delete(search);
-      mirrors.push(...attempts.map(({ node }) => node));
-    }
-    return mirrors;
+  listPendingNodes(): NodeEntry[] {
+    return Array.from(this.pendingByUrl.values(), ({ node }) => node);
+  }
+
+  /** Returns the preferred nodes in the search region. A shield or origin node counts only while it is first and connected. */
+  listPreferred(): NodeEntry[] {
+    const { directory, latency, table } = this;
+    return table.preferredUrls
+      .flatMap((url) => directory.findNode(url) ?? [])
+      .filter((node) =>
+        directory.isMirror(node)
+          ? node.region === latency.getSearchRegion()
+          : node.url === table.preferredUrls[0] &&
+            table.isConnected(node) &&
+            (directory.isShield(node) || this.prefersOrigin()),
+      );
   }
 
   /** Starts an attempt without consulting the budget. */
   startAttempt(search: Search, node: NodeEntry): void {
-    const { nowMillis, parameters } = this;
-    const timeoutMillis =
-      search.isLookup && search.countFailures(node) === 0
-        ? parameters.attemptTimeoutMillis
-        : parameters.repeatTimeoutMillis;
-    if (this.needsConnection(node)) {
-      this.budget.recordConnectionStart(node, nowMillis + timeoutMillis);
-    } else if (!this.isConnected(node)) {
-      search.joinedUrls.add(node.url);
-    }
+    const { nowMillis } = this;
+    const { preflightThreshold, attemptTimeoutMillis } = this.parameters;
+    const wasConnected = this.table.isConnected(node);
     const needsPreflight =
       search.isLookup &&
-      !this.isConnected(node) &&
-      parameters.preflightThreshold > 0 &&
-      search.attemptsByUrl.size >= parameters.preflightThreshold;
-    if (needsPreflight) search.preflightUrls.add(node.url);
-    else search.preflightUrls.delete(node.url);
+      !wasConnected &&
+      !this.directory.isShield(node) &&
+      preflightThreshold > 0 &&
+      search.attemptsByUrl.size >= preflightThreshold;
+    const isRepeat = search.countFailures(node) > 0;
+    const slowMillis = SLOW_TIMEOUT_FACTOR * attemptTimeoutMillis;
+    const needsConnection = this.needsConnection(node);
+    if (needsConnection) this.budget.recordConnectionStart(node);
     search.attemptsByUrl.set(node.url, {
       node,
+      wasConnected,
+      opensConnection: needsConnection && !needsPreflight,
+      hasPreflight: needsPreflight,
+      timeoutMillis: isRepeat || needsPreflight ? slowMillis : attemptTimeoutMillis,
       startMillis: nowMillis,
-      wasConnected: this.isConnected(node),
-      verifiedMillis: NEVER,
+      deadlineMillis: nowMillis + (isRepeat ? slowMillis : attemptTimeoutMillis),
     });
-    if (this.isConnected(node)) search.connectedUrls.add(node.url);
-    else search.connectedUrls.delete(node.url);
     search.attemptCount++;
-    if (search.isLookup) this.#activeLookups.add(search);
-    if (search.isLookup && !this.directory.isOrigin(node)) this.#mirrorLookups.add(search);
-    this.actions.push({
-      type: 'StartAttempt',
-      searchId: search.id,
-      node,
-      timeoutMillis,
-      needsPreflight,
-    });
+    if (search.isLookup) {
+      this.table.recordAttempt(node);
+      const count = (this.pendingByUrl.get(node.url)?.count ?? 0) + 1;
+      this.pendingByUrl.set(node.url, { node, count });
+    }
+    this.actions.push({ type: 'StartAttempt', searchId: search.id, node, needsPreflight });
   }
 
-  /** A cancelled node counts as untried. */
+  removeAttempt(search: Search, { node }: Attempt): void {
+    search.attemptsByUrl.delete(node.url);
+    const pending = search.isLookup && this.pendingByUrl.get(node.url);
+    if (pending && --pending.count === 0) this.pendingByUrl.delete(node.url);
+  }
+
+  /** A cancelled node counts as untried in `search`. */
   cancelAttempts(search: Search, filter: (attempt: Attempt) => boolean): void {
-    for (const { node } of search.listAttempts().filter(filter)) {
-      search.attemptsByUrl.delete(node.url);
-      this.actions.push({ type: 'CancelAttempt', searchId: search.id, node });
+    const { scanDelayMillis, roundMillis } = this.parameters;
+    for (const attempt of search.listAttempts().filter(filter)) {
+      this.removeAttempt(search, attempt);
+      this.actions.push({ type: 'CancelAttempt', searchId: search.id, node: attempt.node });
+      if (
+        search.isLookup &&
+        this.stallMillis >= scanDelayMillis &&
+        !attempt.verified &&
+        this.nowMillis - attempt.startMillis < 2 * roundMillis
+      ) {
+        this.table.recordInconclusiveAttempt(attempt.node);
+      }
     }
+  }
+
+  recordFailure(search: Search, attempt: Attempt, failure: Failure): void {
+    const { node } = attempt;
+    const failureCount = search.countFailures(node) + 1;
+    this.removeAttempt(search, attempt);
+    search.failuresByUrl.delete(node.url);
+    search.failuresByUrl.set(node.url, {
+      node,
+      failure,
+      failureCount,
+      failedMillis: this.nowMillis,
+    });
+    this.table.recordConnection(node, failure.kind !== 'unreachable');
+    // A node that cannot get the time signed may still serve lookups.
+    if (search.isLookup || failure.kind === 'forged')
+      this.table.recordFailure(node, failure, attempt.startMillis);
   }
 }

@@ -1,22 +1,31 @@
 import type { Failure } from './failure.js';
 import type { NodeEntry } from './node-directory.js';
 
+/** With the size cap of an answer, this bounds how long a node can prolong an attempt. */
+export const MIN_PROGRESS_BYTES = 4096;
+
+/** An event of one attempt. */
+export type AttemptEvent = { readonly searchId: number; readonly node: NodeEntry } &
+  /** The TCP connection of a lookup's attempt is established, or its preflight has a response. */
+  (
+    | { readonly type: 'Connected' }
+    /** A lookup's attempt has received its response headers, or `MIN_PROGRESS_BYTES` more of the body. */
+    | { readonly type: 'Progressed' }
+    /** The response is authentic. Its acceptance, which may wait for a time proof or the disk, starts now. */
+    | { readonly type: 'Verified'; readonly queueMillis: number }
+    | { readonly type: 'Accepted'; readonly rootAgeMillis: number }
+    /** A concurrent lookup has raised the version floor above a verified answer. */
+    | { readonly type: 'Overtaken' }
+    | { readonly type: 'Failed'; readonly failure: Failure }
+  );
+
 /** An event of one search. It is ignored if the search or the attempt has ended. */
-export type SearchEvent = { readonly searchId: number } & (
-  | { readonly type: 'TimerFired' | 'Cancelled' }
-  /** The TCP connection of a lookup's attempt is established. A browser cannot report this. */
-  | { readonly type: 'Connected'; readonly node: NodeEntry }
-  /** The response headers of a lookup's attempt have arrived. */
-  | { readonly type: 'ResponseStarted'; readonly node: NodeEntry }
-  /** The response is authentic. Its acceptance, which may wait for a time proof or the disk, starts now. */
-  | { readonly type: 'Verified'; readonly node: NodeEntry }
-  | { readonly type: 'Accepted'; readonly node: NodeEntry; readonly rootAgeMillis: number }
-  /** A concurrent lookup has raised the version floor above a verified answer. */
-  | { readonly type: 'Overtaken'; readonly node: NodeEntry }
-  | { readonly type: 'Failed'; readonly node: NodeEntry; readonly failure: Failure }
+export type SearchEvent =
+  | AttemptEvent
+  | { readonly type: 'TimerFired'; readonly searchId: number }
+  | { readonly type: 'Cancelled'; readonly searchId: number }
   /** A verified answer from `node` waits for this time search. */
-  | { readonly type: 'ProofAwaited'; readonly node: NodeEntry }
-);
+  | { readonly type: 'ProofAwaited'; readonly searchId: number; readonly node: NodeEntry };
 
 export type ProbeEvent =
   | {

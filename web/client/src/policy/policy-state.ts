@@ -26,20 +26,3 @@ export interface PolicyState {
   readonly probeIntervalMillis: number;
   readonly probeDueMillis: number;
 }
-
-/** Returns a new client's state. Its home region counts as slower than any that the client then measures. */
-export function createPriorState(regionPrior: string): PolicyState {
-  return {
-    preferredUrls: [],
-    connections: [],
-    penalties: [],
-    homeRegion: regionPrior,
-    homeRoundTripMillis: 2 ** 31 - 1,
-    samplesMillis: [],
-    scanIndex: 0,
-    failedMillis: 0,
-    probedRegions: [],
-    probeIntervalMillis: 0,
-    probeDueMillis: 0,
-  };
-}

@@ -1,186 +1,184 @@
-import { createFailure, type Failure } from './failure.js';
-import type { MirrorSelector } from './mirror-selector.js';
+import { createFailure } from './failure.js';
 import type { NodeEntry } from './node-directory.js';
 import type { PolicyContext } from './policy-context.js';
 
-/** While the origin is stopped, every comparison is a handshake that gains nothing. */
+export const MIN_INTERVAL_MILLIS = 1000;
+export const MAX_INTERVAL_MILLIS = 1_800_000;
+/** While the origin is stopped, every comparison of roots is a handshake that gains nothing. */
 const RECHECK_FACTOR = 3;
+const MAX_WIDTH = 3;
+/** A probed mirror must be nearer by this much. */
+const MIN_GAIN_MILLIS = 15;
 
-/** Looks for a nearer or a more current mirror. Probes start only after a lookup, so an idle client sends nothing. */
+/** Looks for a nearer mirror, a more current one, or a standby. Probes start only after a lookup, so an idle client sends nothing. */
 export class ProbeSchedule {
   /** The regions that were no nearer than the current one. */
   readonly probedRegions = new Set<string>();
-  intervalMillis: number;
+  intervalMillis = MIN_INTERVAL_MILLIS;
   dueMillis = 0;
   /** Differs between clients, so that they do not all connect at once when the origin stops. */
   readonly #suspectAgeMillis: number;
   #rootAgeMillis = 0;
   #lagDueMillis = 0;
   #wasProbeAsOld = false;
-  /** A client on the origin probes its home region and any region in turn. */
-  #hasProbedHome = false;
   #hasLeftOverload = false;
+  #roundCount = 0;
 
-  constructor(
-    private readonly context: PolicyContext,
-    private readonly selector: MirrorSelector,
-  ) {
-    const { probeIntervalMillis, suspectAgeMillis } = context.parameters;
-    this.intervalMillis = probeIntervalMillis;
+  constructor(private readonly context: PolicyContext) {
+    const { suspectAgeMillis } = context.parameters;
     this.#suspectAgeMillis = suspectAgeMillis + context.random.drawInteger(suspectAgeMillis);
   }
 
-  /** Called after a lookup whose winner has been recorded. */
-  startDueProbes(
-    rootAgeMillis: number,
-    hasChangedRegion: boolean,
-    suspectsOverload: boolean,
-  ): void {
-    const { latency, nowMillis, parameters } = this.context;
+  /** Called when the client has moved to another region, or to a shield. */
+  restartProbes(): void {
+    this.#hasLeftOverload = this.context.breaker.isOverloaded();
+    this.intervalMillis = (this.#hasLeftOverload ? 8 : 1) * MIN_INTERVAL_MILLIS;
+    this.dueMillis = this.context.nowMillis;
+    this.#roundCount = 0;
+    this.probedRegions.clear();
+  }
+
+  /** Called after `winner` has been recorded. `losers` are the mirrors of its region that were pending beside it. */
+  startDueProbes(winner: NodeEntry, rootAgeMillis: number, losers: readonly NodeEntry[]): void {
+    const { context } = this;
+    const { directory, latency, nowMillis } = context;
     this.#rootAgeMillis = rootAgeMillis;
-    if (hasChangedRegion) {
-      this.#hasLeftOverload = this.#hasProbedHome = suspectsOverload;
-      // An early return from another region would renew the overload.
-      const delayMillis = suspectsOverload && !latency.usesOrigin() ? parameters.maxDelayMillis : 0;
-      this.intervalMillis = Math.max(2 * delayMillis, parameters.probeIntervalMillis);
-      this.dueMillis = nowMillis + delayMillis;
-      this.probedRegions.clear();
-    }
-    if (suspectsOverload && !latency.usesOrigin()) {
-      this.dueMillis = Math.max(this.dueMillis, nowMillis + parameters.overloadProbeMillis);
-    }
     if (rootAgeMillis < this.#suspectAgeMillis) {
       this.#wasProbeAsOld = false;
     } else if (nowMillis >= this.#lagDueMillis && !latency.usesOrigin()) {
       // Age alone does not tell a lagging mirror from an origin that has stopped. A whole region may lag too.
-      this.#lagDueMillis = nowMillis + parameters.probeIntervalMillis;
-      const mirrors = this.#wasProbeAsOld ? [] : this.#selectIn(latency.currentRegion);
-      this.#tryStartProbes(mirrors.length > 0 ? mirrors : this.#selectIn(undefined));
+      this.#lagDueMillis = nowMillis + MIN_INTERVAL_MILLIS;
+      this.#startProbe(this.#selectIn(this.#wasProbeAsOld ? undefined : latency.currentRegion));
     }
-    if (nowMillis >= this.dueMillis) this.#probeNearerMirrors();
+    // Probes would add handshakes to an overload, and an early return would renew it. Only the origin must be left anyway.
+    if (nowMillis < this.dueMillis || (!context.hasSpareCapacity() && !context.prefersOrigin()))
+      return;
+    if (this.intervalMillis >= MAX_INTERVAL_MILLIS) this.probedRegions.clear();
+    const mirrors = this.#selectMirrors(winner, losers);
+    if (mirrors.length === 0 && this.probedRegions.size === 0) return;
+    mirrors.forEach((mirror) => this.#startProbe(mirror));
+    this.#roundCount++;
+    this.dueMillis = nowMillis + this.intervalMillis;
+    // Silent mirrors pay nothing for a probe, and a shield or the origin must be relieved as soon as they return.
+    const urgentMillis = (this.#hasLeftOverload ? 16 : 2) * MIN_INTERVAL_MILLIS;
+    this.intervalMillis = Math.min(
+      2 * this.intervalMillis,
+      directory.isMirror(winner) ? MAX_INTERVAL_MILLIS : urgentMillis,
+    );
   }
 
-  recordFailure(mirror: NodeEntry, failure: Failure): void {
-    this.context.penalizeMirror(mirror, failure);
-    this.#hasLeftOverload ||= failure.kind === 'busy';
-  }
-
-  recordAnswer(mirror: NodeEntry, roundTripMillis: number, probedAgeMillis: number): void {
-    const { context } = this;
-    const { latency, parameters } = context;
+  /** Returns whether the client has moved to `mirror`. */
+  recordAnswer(mirror: NodeEntry, roundTripMillis: number, probedAgeMillis: number): boolean {
+    const { directory, latency, nowMillis, parameters, table } = this.context;
+    const maxLagMillis = Math.floor(parameters.suspectAgeMillis / 2);
     const leadMillis = this.#rootAgeMillis - probedAgeMillis;
-    const isHome = mirror.region === latency.homeRegion;
-    const isNearer =
-      roundTripMillis + parameters.hedgeMarginMillis < latency.getRoundTripMillis() ||
-      (isHome && latency.isHomeConfigured && mirror.region !== latency.currentRegion);
-    const isCurrentOld = this.#rootAgeMillis >= this.#suspectAgeMillis;
-    const isCurrentLagging = isCurrentOld && leadMillis > parameters.maxLagMillis;
-    const [current] = context.listPreferred();
-    if (current && isCurrentLagging && !latency.usesOrigin()) {
-      context.penalizeMirror(current, createFailure('rejected'));
+    if (-leadMillis > maxLagMillis) {
+      table.recordFailure(mirror, createFailure('rejected'), nowMillis);
+      this.#recordNoGain(mirror);
+      return false;
     }
-    if (-leadMillis > parameters.maxLagMillis) {
-      context.penalizeMirror(mirror, createFailure('rejected'));
-    } else if (isCurrentLagging || isNearer || latency.usesOrigin()) {
-      context.preferMirror(mirror);
+    const [current] = this.context.listPreferred();
+    const usesMirror = !!current && directory.isMirror(current);
+    const isHome = mirror.region === latency.homeRegion;
+    const isCurrentRegion = mirror.region === latency.currentRegion;
+    const isNearer =
+      roundTripMillis + MIN_GAIN_MILLIS < latency.getRoundTripMillis() ||
+      (isHome && latency.isHomeConfigured && !isCurrentRegion);
+    const isCurrentLagging =
+      this.#rootAgeMillis >= this.#suspectAgeMillis && leadMillis > maxLagMillis;
+    if (isCurrentLagging && current)
+      table.recordFailure(current, createFailure('rejected'), nowMillis);
+    if (
+      isCurrentLagging ||
+      isNearer ||
+      latency.usesOrigin() ||
+      (!usesMirror && (isHome || isCurrentRegion))
+    ) {
+      table.recordAnswer(mirror, 0);
       latency.addSample(mirror.region, roundTripMillis);
       this.#rootAgeMillis = probedAgeMillis;
-      return;
-    } else if (isHome && !latency.isHomeConfigured && !latency.isHomeNearby()) {
-      // The device has moved, or the earlier measurement was wrong.
+      return true;
+    }
+    if (isCurrentRegion) {
+      table.recordAnswer(mirror, mirror.url === current?.url ? 0 : 1);
+    } else if (isHome && !latency.isHomeConfigured) {
+      // The device has moved, or the prior was wrong.
       latency.adoptCurrentRegion();
+      this.restartProbes();
     }
-    this.probedRegions.add(mirror.region);
-    if (isCurrentOld) {
+    this.#recordNoGain(mirror);
+    return false;
+  }
+
+  #recordNoGain(mirror: NodeEntry): void {
+    if (mirror.region !== this.context.latency.currentRegion) this.probedRegions.add(mirror.region);
+    if (this.#rootAgeMillis >= this.#suspectAgeMillis) {
       this.#wasProbeAsOld = true;
-      this.#lagDueMillis = context.nowMillis + RECHECK_FACTOR * this.#suspectAgeMillis;
+      this.#lagDueMillis = this.context.nowMillis + RECHECK_FACTOR * this.#suspectAgeMillis;
     }
   }
 
-  /** Regions that have not answered are probed ever more rarely, and at the longest interval all are probed anew. */
-  #probeNearerMirrors(): void {
-    const { nowMillis, parameters } = this.context;
-    const maxMillis = parameters.maxProbeIntervalMillis;
-    if (this.intervalMillis >= maxMillis) this.probedRegions.clear();
-    const mirrors = this.#selectNearerMirrors();
-    if (
-      this.#tryStartProbes(mirrors, this.probedRegions.size > 0) ||
-      (mirrors.length === 0 && (this.probedRegions.size > 0 || this.#defersRegionProbes()))
-    ) {
-      this.dueMillis = nowMillis + Math.min(this.intervalMillis, maxMillis);
-      // Silent mirrors pay nothing for a probe, and the origin must be relieved as soon as they return.
-      const awaitsMirrors = this.context.latency.usesOrigin() && !this.#hasLeftOverload;
-      this.intervalMillis = Math.min(
-        2 * this.intervalMillis,
-        awaitsMirrors ? 2 * parameters.probeIntervalMillis : maxMillis,
-      );
-    }
-  }
-
-  #selectNearerMirrors(): NodeEntry[] {
-    const { directory, latency, parameters } = this.context;
-    if (latency.usesOrigin()) {
-      const mirrors = this.#hasProbedHome ? [] : this.#selectIn(latency.homeRegion);
-      this.#hasProbedHome = mirrors.length > 0;
-      return mirrors.length > 0 ? mirrors : this.#selectIn(undefined);
-    }
-    if (latency.homeRegion !== latency.currentRegion) {
-      const mirrors = this.#selectIn(latency.homeRegion);
-      const isListed = mirrors.some((mirror) => !directory.isInactive(mirror));
-      if (latency.isHomeConfigured || isListed) return mirrors;
-    }
-    const isNearby = latency.getRoundTripMillis() <= parameters.nearbyMillis;
-    if (latency.isHomeConfigured || isNearby || this.#defersRegionProbes()) return [];
-    const regions = directory.regions.filter(
-      (region) => region !== latency.currentRegion && !this.probedRegions.has(region),
-    );
-    // Each answer widens the next round, so the width doubles unless mirrors shed the probes.
-    const width = parameters.probeWidth + this.probedRegions.size;
-    // Once some regions have answered, the last probe of each other one has failed, unless width excluded it.
-    const isRepeat = this.probedRegions.size > 0 && 2 * regions.length <= width;
-    const mirrors = this.context.random
-      .drawSample(regions, width)
-      .flatMap((region) => (isRepeat ? [region, region] : [region]))
-      .flatMap((region) => this.#selectIn(region));
-    return [...new Set(mirrors)];
-  }
-
-  /**
-   * Slow responses of a nearby region show queues, and probes of all regions would spread that overload.
-   * They still run at the longest interval, because a proxy may have answered the TCP handshake.
-   */
-  #defersRegionProbes(): boolean {
-    const { latency, parameters } = this.context;
-    return latency.isHomeNearby() && this.intervalMillis < parameters.maxProbeIntervalMillis;
-  }
-
-  /** Returns at most one mirror. */
-  #selectIn(region: string | undefined): NodeEntry[] {
-    const { directory } = this.context;
-    const mirror = this.selector.selectProbed(
-      region === undefined ? directory.mirrors : directory.getMirrorsIn(region),
-    );
-    return mirror ? [mirror] : [];
-  }
-
-  #tryStartProbes(mirrors: readonly NodeEntry[], isRepeat = false): boolean {
-    const { context } = this;
-    const { budget, parameters } = context;
-    const cost = mirrors.reduce((sum, mirror) => sum + context.computeCost(mirror), 0);
-    // Probes leave tokens for hedges. Those that relieve the origin or repeat failed ones are free.
-    const requiredCount =
-      context.latency.usesOrigin() || isRepeat
-        ? 0
-        : Math.min(cost + Math.floor(parameters.budgetTokens / 4), parameters.budgetTokens);
-    if (mirrors.length === 0 || !budget.hasTokens(requiredCount)) return false;
-    if (!budget.allowsConnectionStart()) return false;
-    budget.spendTokens(requiredCount === 0 ? 0 : cost);
-    for (const node of mirrors) {
-      if (context.needsConnection(node)) {
-        budget.recordConnectionStart(node, context.nowMillis + parameters.attemptTimeoutMillis);
+  #selectMirrors(winner: NodeEntry, losers: readonly NodeEntry[]): NodeEntry[] {
+    const { directory, latency, parameters, table } = this.context;
+    const { currentRegion } = latency;
+    const mirrors: NodeEntry[] = [];
+    const addSelected = (region: string | undefined, width: number) => {
+      for (let count = 0; count < width; count++) {
+        const mirror = this.#selectIn(region);
+        if (mirror && !mirrors.some(({ url }) => url === mirror.url)) mirrors.push(mirror);
       }
-      context.actions.push({ type: 'StartProbe', node });
+    };
+    const usesMirror = directory.isMirror(winner);
+    if (latency.isAway() || !usesMirror) {
+      // A client on a shield or the origin takes a mirror that is no farther, if its home region has none.
+      const isHomeTurn = this.#roundCount % 2 === (this.#hasLeftOverload ? 0 : 1) || usesMirror;
+      const otherRegion = latency.usesOrigin() ? undefined : currentRegion;
+      const width = this.#roundCount === 0 && !usesMirror && !this.#hasLeftOverload ? MAX_WIDTH : 1;
+      addSelected(isHomeTurn ? latency.homeRegion : otherRegion, width);
     }
-    return true;
+    const isFar =
+      !latency.isHomeConfigured &&
+      !latency.usesOrigin() &&
+      Math.min(latency.getRoundTripMillis(), latency.homeRoundTripMillis) > parameters.nearbyMillis;
+    for (const region of isFar ? directory.regions : []) {
+      if (region !== currentRegion && !this.probedRegions.has(region)) {
+        // A region that has not answered when others have gets several probes.
+        addSelected(region, this.probedRegions.size === 0 ? 1 : MAX_WIDTH);
+      }
+    }
+    const healthyCount = this.context
+      .listPreferred()
+      .filter((node) => table.isHealthy(node)).length;
+    if (
+      mirrors.length === 0 &&
+      !latency.isAway() &&
+      parameters.preflightThreshold > 0 &&
+      healthyCount < 2
+    ) {
+      // The hedge needs a second live mirror, and a browser cannot see that a loser has connected.
+      mirrors.push(...losers);
+      if (losers.length === 0) addSelected(currentRegion, 1);
+    }
+    return mirrors;
+  }
+
+  /** A probe of a mirror whose handshake is unanswered would wait for the same handshake. */
+  #selectIn(region: string | undefined): NodeEntry | undefined {
+    const { budget, directory, latency, table } = this.context;
+    const mirrors = region === undefined ? directory.mirrors : directory.getMirrorsIn(region);
+    const currentUrl = latency.usesOrigin() ? undefined : this.context.listPreferred()[0]?.url;
+    const isAllowed = (node: NodeEntry) => !table.isDemoted(node) && node.url !== currentUrl;
+    return (
+      table.selectNode(mirrors, (node) => isAllowed(node) && !budget.isConnecting(node)) ??
+      table.selectNode(mirrors, isAllowed)
+    );
+  }
+
+  #startProbe(node: NodeEntry | undefined): void {
+    const { actions, budget, table } = this.context;
+    if (!node || !budget.allowsConnectionStart()) return;
+    if (this.context.needsConnection(node)) budget.recordConnectionStart(node);
+    table.recordAttempt(node);
+    actions.push({ type: 'StartProbe', node });
   }
 }

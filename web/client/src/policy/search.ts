@@ -1,4 +1,4 @@
-import { type Failure, isTemporary } from './failure.js';
+import type { Failure } from './failure.js';
 import type { NodeEntry } from './node-directory.js';
 
 export const NEVER = Infinity;
@@ -6,63 +6,59 @@ export const NEVER = Infinity;
 /** A request in flight. */
 export interface Attempt {
   readonly node: NodeEntry;
-  readonly startMillis: number;
   readonly wasConnected: boolean;
-  /** `NEVER` until it has an authentic response. */
-  readonly verifiedMillis: number;
+  readonly hasPreflight: boolean;
+  readonly timeoutMillis: number;
+  readonly startMillis: number;
+  /** When it times out, unless it makes progress. */
+  deadlineMillis: number;
+  /** Whether the node has completed a handshake or sent bytes for this attempt. */
+  isResponding?: boolean;
+  /** Whether it opens a connection without a preflight, so that it can measure the TCP handshake. */
+  readonly opensConnection: boolean;
+  connectMillis?: number;
+  /** Whether it follows a refusal, and goes beyond the mirrors that the client was using. */
+  isFailover?: boolean;
+  /** Set when its authentic response arrives. */
+  verified?: { readonly atMillis: number; readonly queueMillis: number };
 }
 
-/** A node's last failure in this search, the number of its failures, and when it may be asked again. */
+/** A node's last failure in this search, the number of its failures, and when it last failed. */
 export interface FailedNode {
   readonly node: NodeEntry;
   readonly failure: Failure;
   readonly failureCount: number;
-  readonly retryMillis: number;
   readonly failedMillis: number;
 }
 
-/** The state of one lookup or one search for a time proof. */
+/** The state of one lookup or one search for a time proof. Its times move forward when the client has been paused. */
 export class Search {
   readonly attemptsByUrl = new Map<string, Attempt>();
+  /** A refusal may depend on the query, so each search also keeps its own failures. The oldest is first. */
   readonly failuresByUrl = new Map<string, FailedNode>();
-  /** The nodes whose last attempt has, or had, an established connection. */
-  readonly connectedUrls = new Set<string>();
-  /** The nodes whose last attempt began with a preflight. Its response adds the node to `connectedUrls`. */
-  readonly preflightUrls = new Set<string>();
-  /** The nodes whose connection another request was already opening when this search asked them. */
-  readonly joinedUrls = new Set<string>();
-  /** The mirrors that this search has taken from the scan's position. */
-  readonly scannedUrls = new Set<string>();
-  /** The nodes that have finally failed a concurrent lookup, for a reason that does not depend on its query. */
-  readonly sharedFailureUrls = new Set<string>();
-  /** When the first authentic answer arrived, while its acceptance lasts. More requests would not shorten that. */
-  pausedMillis = NEVER;
   timerMillis = NEVER;
-  hedgeDueMillis = NEVER;
-  originDueMillis = NEVER;
+  roundDueMillis = NEVER;
+  originDueMillis = 0;
   roundCount = 0;
   attemptCount = 0;
-  repeatCount = 0;
-  scanWidth = 1;
-  /** The client's `failedMillis` when this search started. */
-  earlierFailedMillis = 0;
+  /** When the first authentic answer arrived, while its acceptance lasts. More requests would not shorten that. */
+  acceptingMillis = NEVER;
   hasVerifiedAnswer = false;
-  /** A node was busy or closed the connection, so more connections may be what the network lacks capacity for. */
-  suspectsOverload = false;
-  hasPostponedOrigin = false;
-  hasAskedOrigin = false;
-  hasLimitedDownloads = false;
-  /** A timer was over `maxDelayMillis` late, as beside thousands of refused searches, so retries were skipped. */
-  hasDelayedTimer = false;
-  hasStartedFinalRound = false;
-  hasStartedRecoveryRound = false;
-  /** The region of the first node that failed a lookup. Of a time search: that answered a lookup or refused a proof. */
+  /** The `roundCount` at which a node was last busy or closed the connection, or 0. */
+  refusedRound = 0;
+  /** The only download that continues on a link that several have congested. */
+  exclusiveAttempt: Attempt | undefined;
+  hasReportedStall = false;
+  /** The node that an exhausted lookup has asked once more. */
+  finalNode: NodeEntry | undefined;
+  /** The attempts that the first authentic answer cancelled before they were late. */
+  readonly losers: Attempt[] = [];
+  /** The region of the first node that responded in any way. It is near and reachable. */
   responderRegion: string | undefined;
-  /** Of a time search: when an answer began to wait for it. */
-  awaitedMillis = NEVER;
+  /** Of a time search: whether an answer waits for it. */
+  isAwaited = false;
   hasReportedNoSigner = false;
 
-  /** @param startMillis moves by the length of a pause */
   constructor(
     readonly id: number,
     readonly isLookup: boolean,
@@ -77,39 +73,31 @@ export class Search {
     return [...this.failuresByUrl.values()];
   }
 
-  isPaused(): boolean {
-    return this.pausedMillis !== NEVER;
+  /** Excludes `durationMillis` from the search's age and from its attempts' timeouts. */
+  excludeTime(durationMillis: number): void {
+    this.startMillis += durationMillis;
+    for (const attempt of this.attemptsByUrl.values()) attempt.deadlineMillis += durationMillis;
   }
 
-  isAwaited(): boolean {
-    return this.awaitedMillis !== NEVER;
+  endAcceptance(nowMillis: number): void {
+    if (this.acceptingMillis === NEVER) return;
+    this.startMillis = Math.min(this.startMillis + nowMillis - this.acceptingMillis, nowMillis);
+    this.acceptingMillis = NEVER;
   }
 
-  resumeSearch(nowMillis: number): void {
-    if (!this.isPaused()) return;
-    this.startMillis += nowMillis - this.pausedMillis;
-    this.originDueMillis += nowMillis - this.pausedMillis;
-    this.pausedMillis = NEVER;
+  hasExclusiveAttempt(): boolean {
+    return !!this.exclusiveAttempt && this.listAttempts().includes(this.exclusiveAttempt);
   }
 
-  isPending({ url }: NodeEntry): boolean {
-    return this.attemptsByUrl.has(url);
+  isPending(node: NodeEntry): boolean {
+    return this.attemptsByUrl.has(node.url);
   }
 
   isUntried(node: NodeEntry): boolean {
     return !this.isPending(node) && !this.failuresByUrl.has(node.url);
   }
 
-  countFailures({ url }: NodeEntry): number {
-    return this.failuresByUrl.get(url)?.failureCount ?? 0;
-  }
-
-  /** A node that is busy or behind is not a candidate, because its repeats have a limit of their own. */
-  isCandidate(node: NodeEntry, nowMillis: number): boolean {
-    const failed = this.failuresByUrl.get(node.url);
-    return (
-      !this.isPending(node) &&
-      (!failed || (!isTemporary(failed.failure) && failed.retryMillis <= nowMillis))
-    );
+  countFailures(node: NodeEntry): number {
+    return this.failuresByUrl.get(node.url)?.failureCount ?? 0;
   }
 }

@@ -14,11 +14,4 @@ export class SeededRandom {
     this.#state = (this.#state * MULTIPLIER) % MODULUS;
     return Math.floor((this.#state / MODULUS) * bound);
   }
-
-  /** Returns at most `maxCount` of `values`, in their order. */
-  drawSample<T>(values: readonly T[], maxCount: number): T[] {
-    const sample = [...values];
-    while (sample.length > maxCount) sample.splice(this.drawInteger(sample.length), 1);
-    return sample;
-  }
 }

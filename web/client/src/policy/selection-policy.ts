@@ -1,89 +1,86 @@
-/**
- * Decides which node a client asks, and when (docs/client.md). It performs no I/O, reads no clock
- * and draws its random numbers from a seed. This directory has the same classes as the Java package
- * `com.finchpost.client.policy`, and test-vectors/decisions.json holds the two together: change both.
- */
-import { CongestionControl } from './congestion-control.js';
-import { type Failure, isTemporary } from './failure.js';
-import { HedgeSchedule } from './hedge-schedule.js';
-import { HANDSHAKE_ROUND_TRIPS, ORIGIN_REGION } from './latency-estimator.js';
-import { MirrorSelector } from './mirror-selector.js';
+import { createFailure, type Failure, isTemporary } from './failure.js';
+import {
+  HANDSHAKE_ROUND_TRIPS,
+  LatencyEstimator,
+  ORIGIN_REGION,
+  SAMPLE_COUNT,
+} from './latency-estimator.js';
+import { FAILOVER_ROUND, HEDGE_ROUND, LookupSchedule } from './lookup-schedule.js';
 import type { NodeDirectory, NodeEntry } from './node-directory.js';
 import { OriginSchedule } from './origin-schedule.js';
 import type { PolicyAction } from './policy-action.js';
 import { PolicyContext } from './policy-context.js';
-import type { PolicyEvent, SearchEvent } from './policy-event.js';
+import type { AttemptEvent, PolicyEvent, ProbeEvent, SearchEvent } from './policy-event.js';
 import type { PolicyParameters } from './policy-parameters.js';
 import type { PolicyState } from './policy-state.js';
-import { ProbeSchedule } from './probe-schedule.js';
-import { ScanSchedule } from './scan-schedule.js';
+import { MAX_INTERVAL_MILLIS, MIN_INTERVAL_MILLIS, ProbeSchedule } from './probe-schedule.js';
 import { type Attempt, NEVER, Search } from './search.js';
 import { TimeSchedule } from './time-schedule.js';
 
 /** One failure may be a lost packet or a shed connection. */
 const PASS_COUNT = 2;
+/** From this multiple of `loadedQueueMillis`, a node is about to refuse, so the next lookups go to another. */
+const OVERFLOW_FACTOR = 4;
+const MAX_STORED_STALL_MILLIS = 3_600_000;
 
-/** One client's choice of nodes, as a function from its state and an event to actions. */
+/** One client's choice of nodes, as a function from its state and an event to actions. It equals the Java class of this name. */
 export class SelectionPolicy {
   readonly #context: PolicyContext;
-  readonly #selector: MirrorSelector;
-  readonly #scan: ScanSchedule;
-  readonly #hedges: HedgeSchedule;
-  readonly #congestion: CongestionControl;
   readonly #origins: OriginSchedule;
+  readonly #lookups: LookupSchedule;
   readonly #time: TimeSchedule;
   readonly #probes: ProbeSchedule;
-  #failedMillis = 0;
+  readonly #searchesById = new Map<number, Search>();
+  readonly #timeSearches = new Set<Search>();
+  /** When the client last moved to another region. */
+  #movedMillis = 0;
 
-  /** All times are whole milliseconds on one clock that does not run backwards. */
+  /**
+   * All times are integer milliseconds on one clock that does not run backwards.
+   *
+   * @param regionPrior a guess of the nearest region, which `state` and measurements override
+   */
   constructor(
     parameters: PolicyParameters,
     directory: NodeDirectory,
     configuredRegion: string | undefined,
+    regionPrior: string | undefined,
     state: PolicyState | undefined,
     seed: number,
     nowMillis: number,
   ) {
-    const context = new PolicyContext(parameters, directory, configuredRegion, seed, nowMillis);
+    const latency = new LatencyEstimator(parameters, configuredRegion, regionPrior);
+    const context = new PolicyContext(parameters, directory, latency, seed, nowMillis);
     this.#context = context;
-    this.#selector = new MirrorSelector(context);
-    this.#scan = new ScanSchedule(context, this.#selector);
-    this.#hedges = new HedgeSchedule(context, this.#selector, this.#scan);
-    this.#congestion = new CongestionControl(context, this.#scan);
     this.#origins = new OriginSchedule(context);
-    this.#time = new TimeSchedule(context, this.#selector, this.#origins);
-    this.#probes = new ProbeSchedule(context, this.#selector);
+    this.#lookups = new LookupSchedule(context, this.#origins);
+    this.#time = new TimeSchedule(context);
+    this.#probes = new ProbeSchedule(context);
     if (state) this.#importState(state);
   }
 
   handleEvent(event: PolicyEvent, nowMillis: number): PolicyAction[] {
     const context = this.#context;
-    context.nowMillis = Math.max(context.nowMillis, nowMillis);
-    context.budget.advanceTime(context.nowMillis);
-    switch (event.type) {
-      case 'LookupStarted':
-        this.#startLookup(event.searchId);
-        break;
-      case 'TimeSearchStarted':
-        this.#startTimeSearch(event.searchId);
-        break;
-      case 'ProbeAnswered':
-        context.budget.recordConnectionEnd(event.node, context.nowMillis);
-        this.#probes.recordAnswer(event.node, event.roundTripMillis, event.rootAgeMillis);
-        break;
-      case 'ProbeFailed':
-        context.budget.recordConnectionEnd(event.node, context.nowMillis);
-        if (!context.directory.isOrigin(event.node)) {
-          this.#probes.recordFailure(event.node, event.failure);
-        }
-        break;
-      default: {
-        const search = context.searchesById.get(event.searchId);
-        if (search) this.#handleSearchEvent(search, event);
-      }
+    const elapsedMillis = Math.max(0, nowMillis - context.nowMillis);
+    context.nowMillis += elapsedMillis;
+    // A longer gap between the events of pending lookups is a pause of the client.
+    if (context.lookupCount > 0)
+      context.stallMillis += Math.min(elapsedMillis, context.parameters.maxDelayMillis);
+    context.budget.advanceTime();
+    if (event.type === 'LookupStarted') {
+      const search = this.#addSearch(event.searchId, true);
+      search.roundDueMillis = context.nowMillis;
+      this.#advanceSearch(search);
+    } else if (event.type === 'TimeSearchStarted') {
+      const search = this.#addSearch(event.searchId, false);
+      for (const node of context.listPendingNodes()) this.#time.followLookup(search, node);
+    } else if (event.type === 'ProbeAnswered' || event.type === 'ProbeFailed') {
+      this.#handleProbeEvent(event);
+    } else {
+      const search = this.#searchesById.get(event.searchId);
+      if (search) this.#handleSearchEvent(search, event);
     }
-    this.#followLookups();
-    if (event.type !== 'TimeSearchStarted') this.#endUnneededTimeSearches();
+    this.#advanceTimeSearches(event);
     return context.actions.splice(0);
   }
 
@@ -91,116 +88,131 @@ export class SelectionPolicy {
     this.#context.directory = directory;
   }
 
-  /** The configured or nearest region. */
+  /** Returns the configured or nearest region, if one is known. */
   getHomeRegion(): string | undefined {
     return this.#context.latency.homeRegion;
   }
 
+  getPreferredUrls(): string[] {
+    return [...this.#context.table.preferredUrls];
+  }
+
   exportState(): PolicyState {
-    const { connections, latency, nowMillis, penalties, preferredUrls } = this.#context;
+    const { latency, stallMillis, table } = this.#context;
     return {
-      preferredUrls,
-      connections: connections.exportExpiries(nowMillis),
-      penalties: penalties.exportExpiries(nowMillis),
+      preferredUrls: this.getPreferredUrls(),
+      connections: table.exportConnections(),
+      penalties: table.exportPenalties(),
       homeRegion: latency.homeRegion,
       homeRoundTripMillis: latency.homeRoundTripMillis,
       currentRegion: latency.currentRegion,
-      samplesMillis: latency.samplesMillis,
-      scanIndex: this.#selector.scanIndex,
-      failedMillis: this.#failedMillis,
+      samplesMillis: [...latency.samplesMillis],
+      scanIndex: table.scanIndex,
+      failedMillis: stallMillis,
       probedRegions: [...this.#probes.probedRegions],
       probeIntervalMillis: this.#probes.intervalMillis,
       probeDueMillis: this.#probes.dueMillis,
     };
   }
 
-  /** The upper bounds apply if the clock has been set back since the export. */
   #importState(state: PolicyState): void {
     const context = this.#context;
-    const { directory, latency, nowMillis, parameters } = context;
-    context.preferredUrls = state.preferredUrls.slice(0, parameters.preferredCount);
-    context.connections.importExpiries(state.connections, nowMillis + parameters.keepAliveMillis);
-    context.penalties.importExpiries(state.penalties, nowMillis + parameters.demotionMillis);
-    for (const origin of directory.origins) {
-      // Unlike a mirror, an origin node is not asked at all during its penalty.
-      if (context.getPenaltyMillis(origin) > parameters.maxDelayMillis) {
-        context.penalties.removeExpiry(origin.url);
-      }
-    }
-    if (!latency.isHomeConfigured) {
+    const probes = this.#probes;
+    const { latency, parameters } = context;
+    context.table.importState(state);
+    if (!latency.isHomeConfigured && state.homeRegion !== undefined) {
       latency.homeRegion = state.homeRegion;
       latency.homeRoundTripMillis = state.homeRoundTripMillis;
     }
     latency.currentRegion = state.currentRegion;
     latency.samplesMillis = state.samplesMillis
-      .slice(0, parameters.sampleCount)
-      .map((sample) => clampValue(sample, parameters.repeatTimeoutMillis));
-    this.#selector.scanIndex = Math.max(0, state.scanIndex);
-    this.#failedMillis = clampValue(state.failedMillis, parameters.scanDelayMillis);
-    const { probeIntervalMillis, maxProbeIntervalMillis } = parameters;
-    this.#probes.intervalMillis = Math.max(state.probeIntervalMillis, probeIntervalMillis);
-    this.#probes.dueMillis = Math.min(state.probeDueMillis, nowMillis + maxProbeIntervalMillis);
-    for (const region of state.probedRegions) this.#probes.probedRegions.add(region);
+      .slice(0, SAMPLE_COUNT)
+      .map((sample) => clamp(sample, 0, parameters.maxDelayMillis));
+    context.stallMillis = clamp(state.failedMillis, 0, MAX_STORED_STALL_MILLIS);
+    probes.intervalMillis = clamp(
+      state.probeIntervalMillis,
+      MIN_INTERVAL_MILLIS,
+      MAX_INTERVAL_MILLIS,
+    );
+    probes.dueMillis = Math.min(state.probeDueMillis, context.nowMillis + probes.intervalMillis);
+    for (const region of state.probedRegions) probes.probedRegions.add(region);
   }
 
-  #startLookup(searchId: number): void {
-    const { nowMillis } = this.#context;
-    const search = new Search(searchId, true, nowMillis);
-    this.#context.addSearch(search);
-    search.earlierFailedMillis = this.#failedMillis;
-    search.hedgeDueMillis = nowMillis;
-    search.originDueMillis = nowMillis + this.#origins.computeDelayMillis();
-    this.#advanceSearch(search);
+  #addSearch(searchId: number, isLookup: boolean): Search {
+    const search = new Search(searchId, isLookup, this.#context.nowMillis);
+    this.#searchesById.set(searchId, search);
+    if (isLookup) this.#context.lookupCount++;
+    else this.#timeSearches.add(search);
+    return search;
   }
 
-  #startTimeSearch(searchId: number): void {
-    const search = new Search(searchId, false, this.#context.nowMillis);
-    this.#context.addSearch(search);
-    for (const node of this.#context.listLookupNodes()) this.#time.followLookup(search, node);
+  #handleProbeEvent(event: ProbeEvent): void {
+    const { breaker, directory, latency, nowMillis, table } = this.#context;
+    const { node } = event;
+    if (event.type === 'ProbeAnswered') {
+      const region = latency.currentRegion;
+      table.recordConnection(node, true);
+      if (
+        this.#probes.recordAnswer(node, event.roundTripMillis, event.rootAgeMillis) &&
+        node.region !== region
+      ) {
+        this.#movedMillis = nowMillis;
+        this.#probes.restartProbes();
+      }
+      return;
+    }
+    table.recordConnection(node, event.failure.kind !== 'unreachable');
+    if (!directory.isOrigin(node)) table.recordFailure(node, event.failure, nowMillis);
+    if (event.failure.kind === 'busy' && latency.usesOrigin()) breaker.recordRefusal(true);
   }
 
   #handleSearchEvent(search: Search, event: SearchEvent): void {
+    const { nowMillis } = this.#context;
+    // The client did not run while its timer was overdue, so that time is no evidence against any node.
+    if (nowMillis > search.timerMillis) {
+      search.excludeTime(nowMillis - search.timerMillis);
+      search.timerMillis = nowMillis;
+    }
+    if (event.type === 'TimerFired') {
+      search.timerMillis = NEVER;
+    } else if (event.type === 'ProofAwaited') {
+      this.#time.recordWaitingAnswer(search, event.node);
+    } else if (event.type !== 'Cancelled') {
+      const attempt = search.attemptsByUrl.get(event.node.url);
+      if (attempt) this.#handleAttemptEvent(search, attempt, event);
+    }
+    if (event.type === 'Cancelled' || event.type === 'Accepted') this.#endSearch(search);
+    else this.#advanceSearch(search);
+  }
+
+  #handleAttemptEvent(search: Search, attempt: Attempt, event: AttemptEvent): void {
     const context = this.#context;
-    search.hasDelayedTimer ||=
-      context.nowMillis - context.parameters.maxDelayMillis > search.timerMillis;
     switch (event.type) {
-      case 'TimerFired':
-        search.timerMillis = NEVER;
-        break;
       case 'Connected':
-        this.#recordConnection(search, event.node);
+        this.#recordConnection(search, attempt);
         return;
-      case 'ResponseStarted':
-        search.connectedUrls.add(event.node.url);
-        this.#congestion.recordResponseStart(search, event.node);
+      case 'Progressed':
+        this.#recordProgress(attempt);
+        if (context.nowMillis - attempt.startMillis >= 2 * context.parameters.roundMillis)
+          this.#tryMakeExclusive(search, attempt);
         return;
       case 'Verified':
-        this.#recordVerified(search, event.node);
-        break;
-      case 'Accepted': {
-        const winner = search.attemptsByUrl.get(event.node.url);
-        search.attemptsByUrl.delete(event.node.url);
-        this.#endSearch(search);
-        if (winner && search.isLookup) this.#recordWinner(search, winner, event.rootAgeMillis);
+        this.#recordVerified(search, attempt, event.queueMillis);
         return;
-      }
+      case 'Accepted':
+        context.removeAttempt(search, attempt);
+        if (search.isLookup) this.#recordWinner(search, attempt, event.rootAgeMillis);
+        return;
       case 'Overtaken':
-        if (this.#removeAttempt(search, event.node)) {
-          context.startAttempt(search, event.node);
-          search.hedgeDueMillis = context.nowMillis + context.latency.getWarmDelayMillis();
-        }
-        break;
+        context.removeAttempt(search, attempt);
+        search.endAcceptance(context.nowMillis);
+        context.startAttempt(search, attempt.node);
+        search.roundDueMillis = context.nowMillis + context.latency.getWarmDelayMillis();
+        return;
       case 'Failed':
-        this.#handleFailure(search, event.node, event.failure);
-        break;
-      case 'ProofAwaited':
-        this.#time.recordWaitingAnswer(search, event.node);
-        break;
-      case 'Cancelled':
-        this.#abandonSearch(search);
+        this.#recordFailure(search, attempt, event.failure, false);
         return;
     }
-    this.#advanceSearch(search);
   }
 
   /** Starts what is due, and sets the timer. */
@@ -218,273 +230,291 @@ export class SelectionPolicy {
 
   /** Returns when the lookup must be advanced again. */
   #advanceLookup(search: Search): number {
-    const { nowMillis, parameters } = this.#context;
-    if (search.isPaused()) {
+    const { actions, nowMillis, parameters } = this.#context;
+    if (search.acceptingMillis !== NEVER) {
       // An answer that still waits after the time search needs a proof that its node may be withholding.
       const resumeMillis =
-        Math.max(
-          search.pausedMillis + parameters.timeSearchMillis,
-          this.#time.computeWaitEndMillis(),
-        ) + parameters.minHedgeMillis;
+        search.acceptingMillis + 2 * parameters.roundMillis + parameters.minHedgeMillis;
       if (nowMillis < resumeMillis) return resumeMillis;
-      search.resumeSearch(nowMillis);
+      if ([...this.#timeSearches].some((other) => other.isAwaited && !other.hasReportedNoSigner))
+        return nowMillis + parameters.roundMillis;
+      search.endAcceptance(nowMillis);
     }
-    this.#congestion.expireExclusiveAttempt();
-    if (this.#congestion.hasExclusiveAttempt() && search.attemptCount > 0) {
-      return nowMillis + parameters.laterHedgeMillis;
-    }
-    if (this.#isExhausted(search)) {
-      if (this.#hedges.advanceRecoveryRound(search) || this.#advanceFinalRound(search)) {
-        return nowMillis + parameters.maxDelayMillis;
+    this.#timeOutAttempts(search);
+    if (nowMillis >= search.roundDueMillis) {
+      if (!this.#isExhausted(search)) {
+        this.#lookups.startRound(search);
+      } else if (!this.#lookups.advanceFinalAttempt(search)) {
+        this.#failSearch(search);
+        return NEVER;
       }
-      this.#failSearch(search);
-      return NEVER;
     }
-    if (nowMillis >= search.originDueMillis) this.#origins.askOrigin(search);
-    if (nowMillis >= search.hedgeDueMillis) this.#hedges.startRound(search);
-    return Math.min(search.hedgeDueMillis, search.originDueMillis);
+    if (!search.hasReportedStall && this.#isStalled(search)) {
+      search.hasReportedStall = true;
+      actions.push({ type: 'ReportStalled', searchId: search.id });
+    }
+    return search
+      .listAttempts()
+      .filter(({ verified }) => !verified)
+      .reduce(
+        (dueMillis, { deadlineMillis }) => Math.min(dueMillis, deadlineMillis),
+        search.roundDueMillis,
+      );
   }
 
-  /** Repeats a delayed lookup's refused attempts once, because the refusals may be outdated. Returns whether any is pending. */
-  #advanceFinalRound(search: Search): boolean {
-    const wasRefused = search.listFailures().some(({ failure }) => isTemporary(failure));
-    if (search.hasDelayedTimer && wasRefused && !search.hasStartedFinalRound) {
-      search.hasStartedFinalRound = true;
-      this.#hedges.startFinalRound(search);
-      this.#origins.askOrigin(search);
-    }
-    return search.hasStartedFinalRound && search.attemptsByUrl.size > 0;
+  /** Downloads that share a slow link can all be late although each would be quick alone, so one continues alone. */
+  #tryMakeExclusive(search: Search, attempt: Attempt): boolean {
+    if (
+      this.#context.parameters.preflightThreshold > 0 ||
+      search.exclusiveAttempt ||
+      !attempt.isResponding ||
+      !this.#lookups.isCongested(search)
+    )
+      return false;
+    search.exclusiveAttempt = attempt;
+    this.#recordProgress(attempt);
+    this.#context.cancelAttempts(search, (other) => other !== attempt && !other.verified);
+    return true;
   }
 
-  #recordConnection(search: Search, node: NodeEntry): void {
-    const { directory, latency, nowMillis } = this.#context;
-    const attempt = search.attemptsByUrl.get(node.url);
-    if (!attempt) return;
-    // An attempt that has joined a handshake in progress would understate the round trip.
-    if (!directory.isOrigin(node) && !search.joinedUrls.has(node.url)) {
-      this.#hedges.recordConnection(search, node);
-      latency.recordConnectTime(node.region, nowMillis - attempt.startMillis);
+  #timeOutAttempts(search: Search): void {
+    const { actions, nowMillis } = this.#context;
+    for (const attempt of search.listAttempts()) {
+      if (attempt.verified || nowMillis < attempt.deadlineMillis) continue;
+      if (this.#tryMakeExclusive(search, attempt)) return;
+      const { node, timeoutMillis } = attempt;
+      actions.push({ type: 'TimeOutAttempt', searchId: search.id, node, timeoutMillis });
+      this.#recordFailure(search, attempt, createFailure('unreachable'), true);
     }
-    search.connectedUrls.add(node.url);
-    this.#congestion.limitDownloads(search, node);
+  }
+
+  #isStalled(search: Search): boolean {
+    return (
+      !search.listAttempts().some(({ node }) => this.#context.table.isConnected(node)) &&
+      search.listFailures().some(({ failure }) => isTemporary(failure))
+    );
+  }
+
+  #recordProgress(attempt: Attempt): void {
+    attempt.isResponding = true;
+    attempt.deadlineMillis = Math.max(
+      attempt.deadlineMillis,
+      this.#context.nowMillis + attempt.timeoutMillis,
+    );
+  }
+
+  #recordConnection(search: Search, attempt: Attempt): void {
+    const context = this.#context;
+    const { latency } = context;
+    const wasCongested = this.#lookups.isCongested(search);
+    this.#recordProgress(attempt);
+    if (attempt.opensConnection) attempt.connectMillis = context.nowMillis - attempt.startMillis;
+    if (latency.getSearchRegion() === undefined && search.responderRegion === undefined) {
+      // The first connection of a race shows the nearest region, so the others are spared their downloads.
+      search.responderRegion = attempt.node.region;
+      context.cancelAttempts(search, ({ node }) => node.region !== attempt.node.region);
+    } else if (attempt.wasConnected && search.roundCount === HEDGE_ROUND) {
+      // The connection had closed unnoticed, so the response is not late yet.
+      search.roundDueMillis = attempt.startMillis + latency.getColdDelayMillis();
+    } else if (!wasCongested && this.#lookups.isCongested(search)) {
+      // A browser cannot stop a download, but it can keep a preflight from starting one.
+      context.cancelAttempts(search, (other) => other.hasPreflight && !other.isResponding);
+    }
   }
 
   /**
-   * Only the first authentic answer cancels the other attempts and pauses the search. If each did,
-   * mirrors that quickly return an expired root would keep a slower honest one from ever finishing.
+   * Only the first authentic answer cancels the other attempts. If each did, mirrors that quickly
+   * return an expired root would keep a slower honest one from ever finishing.
    */
-  #recordVerified(search: Search, node: NodeEntry): void {
-    const context = this.#context;
-    const attempt = search.attemptsByUrl.get(node.url);
-    if (!attempt) return;
-    context.recordResponse(node, true);
-    // Winners alone would understate an overload, in which the client must hedge less.
-    const startMillis = Math.min(
-      ...search
-        .listAttempts()
-        .filter((other) => other.wasConnected && other.node.region === node.region)
-        .map((other) => other.startMillis),
-    );
-    search.attemptsByUrl.set(node.url, {
-      ...attempt,
-      ...(startMillis < attempt.startMillis && { startMillis, wasConnected: true }),
-      verifiedMillis: context.nowMillis,
-    });
+  #recordVerified(search: Search, attempt: Attempt, queueMillis: number): void {
+    const { latency, nowMillis, parameters, table } = this.#context;
+    table.recordConnection(attempt.node, true);
+    attempt.verified = { atMillis: nowMillis, queueMillis };
     if (search.hasVerifiedAnswer) return;
     search.hasVerifiedAnswer = true;
-    search.pausedMillis = context.nowMillis;
-    if (context.directory.isOrigin(node)) this.#penalizePendingMirrors(search);
-    this.#scan.requeueRecentAttempts(search);
-    context.cancelAttempts(search, ({ verifiedMillis }) => verifiedMillis === NEVER);
-  }
-
-  /** Directs the first probes to other mirrors than those that were slower than the origin. */
-  #penalizePendingMirrors(search: Search): void {
-    const context = this.#context;
-    for (const { node } of search.listAttempts()) {
-      if (context.directory.isOrigin(node) || search.connectedUrls.has(node.url)) continue;
-      context.extendPenalty(node, context.parameters.originPreferenceMillis);
+    search.acceptingMillis = nowMillis;
+    for (const other of search.listAttempts()) {
+      // A silent node is always cancelled before its timeout, so this is how the table learns of it.
+      if (attempt.startMillis - other.startMillis >= latency.getColdDelayMillis())
+        table.extendPenalty(other.node, parameters.busySearchMillis);
+      else if (other !== attempt) search.losers.push(other);
     }
+    this.#context.cancelAttempts(search, (other) => !other.verified);
   }
 
   #recordWinner(search: Search, winner: Attempt, rootAgeMillis: number): void {
     const context = this.#context;
-    const { node, wasConnected } = winner;
-    const responseMillis = Math.min(winner.verifiedMillis, context.nowMillis) - winner.startMillis;
-    const requestCount = search.preflightUrls.has(node.url) ? 2 : 1;
-    const sampleMillis = Math.floor(
-      responseMillis / (wasConnected ? 1 : HANDSHAKE_ROUND_TRIPS + requestCount),
-    );
-    const region = context.directory.isOrigin(node) ? ORIGIN_REGION : node.region;
-    const hasChangedRegion = region !== context.latency.currentRegion;
-    if (context.directory.isOrigin(node)) this.#origins.recordAnswer();
-    else context.preferMirror(node);
-    context.latency.addSample(region, sampleMillis);
-    context.budget.refillTokens(1);
-    this.#failedMillis = 0;
-    this.#scan.recordAnswer();
-    this.#congestion.recordAnswer(search);
-    this.#probes.startDueProbes(rootAgeMillis, hasChangedRegion, search.suspectsOverload);
-  }
-
-  #handleFailure(search: Search, node: NodeEntry, failure: Failure): void {
-    const { nowMillis, parameters } = this.#context;
-    const attempt = search.attemptsByUrl.get(node.url);
-    if (!attempt) return;
-    const isUnreachable = failure.kind === 'unreachable';
-    // The margin allows for a timer that fires early.
-    const hasTimedOut =
-      isUnreachable &&
-      nowMillis - attempt.startMillis + parameters.hedgeMarginMillis >=
-        parameters.attemptTimeoutMillis;
-    const suspectsCongestion = hasTimedOut && this.#congestion.suspectsCongestion(search, node);
-    this.#removeAttempt(search, node);
-    this.#recordFailure(search, node, failure);
-    const { winMillisByUrl } = this.#context;
-    if (isUnreachable && attempt.startMillis >= (winMillisByUrl.get(node.url) ?? NEVER)) {
-      winMillisByUrl.delete(node.url);
-    }
-    // A node can refuse one query, such as for a shard without a holder, and answer another.
-    const mayDependOnQuery =
-      isTemporary(failure) || (isUnreachable && !hasTimedOut && search.connectedUrls.has(node.url));
-    if (search.isLookup && !mayDependOnQuery && hasFinallyFailed(search, node)) {
-      for (const other of this.#context.lookups) other.sharedFailureUrls.add(node.url);
-    }
-    if (suspectsCongestion) this.#congestion.startExclusiveAttempt(search, node);
-  }
-
-  #recordFailure(search: Search, node: NodeEntry, failure: Failure): void {
-    const context = this.#context;
-    const { directory, latency, nowMillis, parameters } = context;
-    const ageMillis = Math.floor((nowMillis - search.startMillis) / parameters.backoffDivisor);
-    const backoffMillis = Math.max(
-      Math.min(latency.getWarmDelayMillis() + ageMillis, parameters.maxDelayMillis),
-      Math.min(failure.retryAfterMillis, parameters.penaltyMillis),
-    );
-    search.failuresByUrl.set(node.url, {
-      node,
-      failure,
-      failureCount: search.countFailures(node) + 1,
-      retryMillis: nowMillis + backoffMillis,
-      failedMillis: nowMillis,
-    });
-    const isUnreachable = failure.kind === 'unreachable';
-    context.recordResponse(node, !isUnreachable);
-    if (directory.isOrigin(node)) {
-      // An origin node that cannot sign the time still serves lookups.
-      if (search.isLookup || isUnreachable) {
-        this.#origins.recordFailure(node, failure, backoffMillis);
-      }
-    } else if (search.isLookup || failure.kind === 'forged') {
-      context.penalizeMirror(node, failure);
-    }
-    if (!search.isLookup) {
-      if (failure.kind === 'busy') this.#time.recordResponder(search, node);
+    const { breaker, budget, directory, latency, nowMillis, parameters, table } = context;
+    const { node } = winner;
+    const { atMillis, queueMillis } = winner.verified ?? { atMillis: nowMillis, queueMillis: 0 };
+    const isNearlyFull = queueMillis >= OVERFLOW_FACTOR * parameters.loadedQueueMillis;
+    context.stallMillis = 0;
+    this.#lookups.scannedCount = 0;
+    budget.refillTokens(1);
+    // The queue time is unsigned, so it may delay a hedge only by two rounds.
+    latency.queueMillis = Math.min(queueMillis, Math.floor(parameters.roundMillis / 2));
+    if (!directory.isOrigin(node))
+      breaker.recordAnswer(
+        isNearlyFull,
+        search.refusedRound > 0 && winner.startMillis <= search.startMillis,
+      );
+    const region = directory.isOrigin(node) ? ORIGIN_REGION : node.region;
+    const hasMoved = region !== latency.currentRegion;
+    if (
+      hasMoved &&
+      winner.startMillis < this.#movedMillis &&
+      region !== latency.homeRegion &&
+      !latency.usesOrigin()
+    ) {
+      // An answer that was requested before the client moved must not undo that.
+      table.recordAnswer(node, Infinity);
       return;
     }
-    search.responderRegion ??= node.region;
-    const wasShed = isUnreachable ? search.connectedUrls.has(node.url) : failure.kind === 'busy';
-    if (wasShed && !search.hasPostponedOrigin && !directory.isOrigin(node)) {
-      // Rounds are narrow from now on, so mirrors with spare capacity take longer to find.
-      search.hasPostponedOrigin = true;
-      search.originDueMillis += parameters.laterHedgeMillis;
+    if (hasMoved || (!directory.isMirror(node) && table.preferredUrls[0] !== node.url)) {
+      this.#movedMillis = nowMillis;
+      this.#probes.restartProbes();
     }
-    if (isUnreachable || failure.kind === 'busy') {
-      search.suspectsOverload = true;
-      this.#origins.postponeAfterRefusal(search);
+    if (hasMoved) {
+      // Mirrors that close connections may be shedding them, so the client stays on the origin only if that continues.
+      context.originPreferenceMillis =
+        nowMillis + (search.refusedRound > 0 ? parameters.overloadMillis : 0);
     }
-    if (search.attemptsByUrl.size > 0) return;
-    search.hedgeDueMillis = nowMillis;
-    if (!directory.mirrors.some((mirror) => search.isUntried(mirror))) {
-      search.originDueMillis = nowMillis;
+    table.recordAnswer(node, 0);
+    if (isNearlyFull) {
+      table.extendPenalty(node, 2 * parameters.roundMillis);
+      breaker.recordOverload();
     }
+    const roundTripCount = winner.wasConnected
+      ? 1
+      : HANDSHAKE_ROUND_TRIPS + (winner.hasPreflight ? 2 : 1);
+    // A queue must not look like distance. It delays no TCP handshake, and the reported time is at least half of it.
+    let sampleMillis = Math.min(
+      Math.floor((atMillis - winner.startMillis) / roundTripCount),
+      winner.connectMillis ?? NEVER,
+    );
+    sampleMillis = Math.max(
+      sampleMillis - 2 * queueMillis,
+      Math.min(sampleMillis, latency.getRoundTripMillis()),
+    );
+    latency.addSample(region, Math.min(sampleMillis, parameters.maxDelayMillis));
+    const losers = search.losers.filter(
+      (loser) =>
+        loser.node.region === region &&
+        directory.isMirror(loser.node) &&
+        table.isHealthy(loser.node),
+    );
+    for (const loser of losers) if (loser.isResponding) table.preferNode(loser.node, Infinity);
+    this.#probes.startDueProbes(
+      node,
+      rootAgeMillis,
+      losers.map((loser) => loser.node),
+    );
   }
 
-  /** Returns whether the attempt was pending. */
-  #removeAttempt(search: Search, node: NodeEntry): boolean {
-    const wasPending = search.attemptsByUrl.delete(node.url);
-    if (wasPending) search.resumeSearch(this.#context.nowMillis);
-    return wasPending;
+  #recordFailure(search: Search, attempt: Attempt, failure: Failure, hasTimedOut: boolean): void {
+    const { breaker, directory, latency, nowMillis } = this.#context;
+    const { node } = attempt;
+    this.#context.recordFailure(search, attempt, failure);
+    const isBusy = failure.kind === 'busy';
+    if (!search.isLookup) {
+      if (isBusy) search.responderRegion ??= node.region;
+      return;
+    }
+    if (attempt.verified) search.endAcceptance(nowMillis);
+    if (directory.isOrigin(node)) {
+      if (isBusy) this.#origins.recordBusyOrigin();
+    } else if (!hasTimedOut) {
+      search.responderRegion ??= node.region;
+      // The first to respond serves as a prior, so that the race is not repeated.
+      latency.homeRegion ??= search.responderRegion;
+      // The attempts of one round meet the same overload, so they count once.
+      if ((isBusy || failure.kind === 'unreachable') && search.refusedRound < search.roundCount) {
+        search.refusedRound = search.roundCount;
+        // A node that accepts a connection and then closes it is shedding load.
+        if (attempt.connectMillis !== undefined) breaker.recordOverload();
+        breaker.recordRefusal(isBusy);
+      }
+    }
+    // An attempt that was already late when this one started is not worth waiting for.
+    if (
+      search
+        .listAttempts()
+        .every(
+          ({ startMillis }) =>
+            startMillis + this.#context.parameters.roundMillis <= attempt.startMillis,
+        ) &&
+      (search.roundCount <= FAILOVER_ROUND || search.finalNode || !this.#lookups.isScanning(search))
+    ) {
+      search.roundDueMillis = nowMillis;
+    }
   }
 
   /** Whether a lookup has lasted as long as its failures warrant, and no node remains to be asked. */
   #isExhausted(search: Search): boolean {
-    const { directory, nowMillis, parameters } = this.#context;
-    const elapsedMillis = nowMillis - search.startMillis;
-    const isAccepting = ({ node, verifiedMillis }: Attempt) =>
-      verifiedMillis !== NEVER && !hasFinallyFailed(search, node);
-    if (
-      elapsedMillis <
-        Math.min(parameters.attemptTimeoutMillis, parameters.unreachableSearchMillis) ||
-      search.listAttempts().some(isAccepting)
-    ) {
+    const { directory, nowMillis, parameters, table } = this.#context;
+    const ageMillis = nowMillis - search.startMillis;
+    if (ageMillis < Math.min(parameters.attemptTimeoutMillis, parameters.unreachableSearchMillis))
       return false;
-    }
-    const mayRecover = search
-      .listFailures()
-      .some(
-        ({ failure, retryMillis }) =>
-          (isTemporary(failure) &&
-            Math.max(elapsedMillis, retryMillis - search.startMillis) <
-              parameters.busySearchMillis) ||
-          (failure.kind === 'unreachable' && elapsedMillis < parameters.unreachableSearchMillis),
-      );
-    if (mayRecover) return false;
-    return [...directory.origins, ...directory.mirrors].every(
-      (node) => hasFinallyFailed(search, node) || search.sharedFailureUrls.has(node.url),
+    const mayRecover = search.listFailures().some(({ node, failure }) => {
+      const retryMillis = table.getHealth(node).eligibleMillis - search.startMillis;
+      return isTemporary(failure)
+        ? Math.max(ageMillis, failure.retryAfterMillis > 0 ? retryMillis : 0) <
+            parameters.busySearchMillis
+        : failure.kind === 'unreachable' && ageMillis < parameters.unreachableSearchMillis;
+    });
+    return (
+      !mayRecover &&
+      [directory.origins, directory.shields, directory.mirrors].every((nodes) =>
+        nodes.every((node) => this.#hasFinallyFailed(search, node)),
+      )
+    );
+  }
+
+  /** The failures of concurrent lookups count too, except refusals, which may depend on the query. */
+  #hasFinallyFailed(search: Search, node: NodeEntry): boolean {
+    const failed = search.failuresByUrl.get(node.url);
+    if (failed && (failed.failureCount >= PASS_COUNT || isTemporary(failed.failure))) return true;
+    const { failureCount, failedMillis, failureKind } = this.#context.table.getHealth(node);
+    return (
+      !search.attemptsByUrl.get(node.url)?.isResponding &&
+      failureCount >= PASS_COUNT &&
+      failedMillis >= search.startMillis &&
+      failureKind !== 'busy' &&
+      failureKind !== 'behind'
     );
   }
 
   #failSearch(search: Search): void {
-    this.#abandonSearch(search);
-    this.#context.actions.push({ type: 'FailSearch', searchId: search.id });
-  }
-
-  #abandonSearch(search: Search): void {
-    const { nowMillis, parameters } = this.#context;
-    this.#scan.recordAbandonedSearch(search);
     this.#endSearch(search);
-    this.#congestion.expireExclusiveAttempt();
-    if (!search.isLookup) return;
-    const totalMillis =
-      search.earlierFailedMillis + Math.min(nowMillis, search.pausedMillis) - search.startMillis;
-    this.#failedMillis = Math.min(
-      Math.max(this.#failedMillis, totalMillis),
-      parameters.scanDelayMillis,
-    );
+    this.#context.actions.push({ type: 'FailSearch', searchId: search.id });
   }
 
   #endSearch(search: Search): void {
     this.#context.cancelAttempts(search, () => true);
-    this.#context.removeSearch(search);
+    this.#searchesById.delete(search.id);
+    if (search.isLookup) this.#context.lookupCount--;
+    else this.#timeSearches.delete(search);
   }
 
-  /** Lets each time search follow the lookup attempts of the present event. */
-  #followLookups(): void {
-    for (const action of [...this.#context.actions]) {
-      if (action.type !== 'StartAttempt') continue;
-      for (const search of this.#context.timeSearches) {
-        if (search.id !== action.searchId) {
+  /** Lets each time search follow the lookup attempts of the present event, and ends those that have nothing to follow. */
+  #advanceTimeSearches(event: PolicyEvent): void {
+    const { actions, lookupCount } = this.#context;
+    for (const search of [...this.#timeSearches]) {
+      for (const action of [...actions]) {
+        if (action.type === 'StartAttempt' && action.searchId !== search.id)
           this.#time.followLookup(search, action.node);
-        }
       }
-    }
-  }
-
-  /** No lookup has had an answer, which shows only that the device may be offline. */
-  #endUnneededTimeSearches(): void {
-    if (this.#context.lookups.size > 0) return;
-    for (const search of this.#context.timeSearches) {
-      if (!search.isAwaited() && search.attemptsByUrl.size === 0) this.#failSearch(search);
+      if (
+        lookupCount === 0 &&
+        event.type !== 'TimeSearchStarted' &&
+        !search.isAwaited &&
+        search.attemptsByUrl.size === 0
+      )
+        this.#failSearch(search);
     }
   }
 }
 
-function hasFinallyFailed(search: Search, { url }: NodeEntry): boolean {
-  const failed = search.failuresByUrl.get(url);
-  return !!failed && (failed.failureCount >= PASS_COUNT || isTemporary(failed.failure));
-}
-
-function clampValue(value: number, max: number): number {
-  return Math.max(0, Math.min(value, max));
+function clamp(value: number, min: number, max: number): number {
+  return Math.min(Math.max(value, min), max);
 }

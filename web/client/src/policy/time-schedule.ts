@@ -1,128 +1,105 @@
-import type { MirrorSelector } from './mirror-selector.js';
 import type { NodeEntry } from './node-directory.js';
-import type { OriginSchedule } from './origin-schedule.js';
 import type { PolicyContext } from './policy-context.js';
 import { NEVER, type Search } from './search.js';
 
+const OPERATOR_COUNT = 4;
+/** How much later than an answer a relayed proof may be. */
+const RELAY_MILLIS = 200;
+
 /**
- * The nodes that a time search asks. It first follows the lookups, on their connections. If those
- * nodes refuse or are late, it widens once, to mirrors of other operators and an origin node, and
- * then to every other origin node. It never cancels an attempt to start another, and asks at most
- * `timeMirrorCount + 1` mirrors, because a client cannot tell whether a failed or cancelled request
- * was sent.
+ * The nodes that a time search asks. It first follows the lookups, on their connections. If an
+ * answer waits and those nodes refuse or are late, it asks mirrors of other operators and one
+ * signer, and then every other signer. It cancels no attempt, and asks at most `OPERATOR_COUNT + 1`
+ * mirrors, because a client cannot tell whether a cancelled request was sent.
  */
 export class TimeSchedule {
-  constructor(
-    private readonly context: PolicyContext,
-    private readonly selector: MirrorSelector,
-    private readonly origins: OriginSchedule,
-  ) {}
+  constructor(private readonly context: PolicyContext) {}
 
   /** Leaves one attempt for the node that answers. A race of several regions would spend them all on distant mirrors. */
   followLookup(search: Search, node: NodeEntry): void {
     const { directory, latency, parameters } = this.context;
-    const regionCount = listAsked(search).filter(({ region }) => region === node.region).length;
-    const knowsRegion = latency.getSearchRegion() !== undefined || directory.regions.length === 1;
-    const isAllowed =
-      knowsRegion &&
-      regionCount < parameters.raceWidth &&
-      search.attemptCount < parameters.timeMirrorCount - 1;
-    if (isAllowed && search.responderRegion === undefined && search.isUntried(node)) {
+    if (
+      (latency.getSearchRegion() !== undefined || directory.regions.length === 1) &&
+      search.attemptCount < OPERATOR_COUNT - 1 &&
+      listAsked(search).filter(({ region }) => region === node.region).length <
+        parameters.raceWidth &&
+      search.responderRegion === undefined &&
+      search.isUntried(node)
+    ) {
       this.context.startAttempt(search, node);
     }
   }
 
   /** An answer from `node` waits for the proof. */
   recordWaitingAnswer(search: Search, node: NodeEntry): void {
+    if (search.isAwaited) return;
     const { latency, nowMillis, parameters } = this.context;
-    this.recordResponder(search, node);
-    if (search.isAwaited()) return;
-    search.awaitedMillis = nowMillis;
-    if (search.roundCount === 0) {
-      // The device may have been offline until now.
-      for (const [url, { failure }] of search.failuresByUrl) {
-        if (failure.kind === 'unreachable') search.failuresByUrl.delete(url);
-      }
+    search.isAwaited = true;
+    search.responderRegion ??= node.region;
+    // The device may have been offline until now.
+    for (const [url, { failure }] of search.failuresByUrl) {
+      if (failure.kind === 'unreachable') search.failuresByUrl.delete(url);
     }
     if (search.isUntried(node)) this.context.startAttempt(search, node);
-    search.hedgeDueMillis =
-      nowMillis +
-      Math.min(
-        latency.getWarmDelayMillis() + parameters.timeRelayMillis,
-        Math.floor(parameters.timeSearchMillis / 2),
-      );
-  }
-
-  recordResponder(search: Search, { region }: NodeEntry): void {
-    search.responderRegion ??= region;
+    search.roundDueMillis =
+      nowMillis + Math.min(latency.getWarmDelayMillis() + RELAY_MILLIS, parameters.roundMillis);
   }
 
   /** Returns when the search must be advanced again. */
   advanceSearch(search: Search): number {
-    const { actions, directory, nowMillis } = this.context;
-    const wasRefused = search.listFailures().some(({ failure }) => failure.kind === 'busy');
-    const isIdle = search.isAwaited() && search.attemptsByUrl.size === 0;
-    if (search.roundCount === 0 && (wasRefused || nowMillis >= search.hedgeDueMillis || isIdle)) {
+    if (!search.isAwaited || search.hasReportedNoSigner) return NEVER;
+    const { actions, directory, nowMillis, parameters } = this.context;
+    if (search.roundCount === 0) {
+      const wasRefused = search.listFailures().some(({ failure }) => failure.kind === 'busy');
+      if (!wasRefused && search.attemptsByUrl.size > 0 && nowMillis < search.roundDueMillis)
+        return search.roundDueMillis;
       this.#widenSearch(search);
     }
-    if (search.roundCount === 0) return search.hedgeDueMillis;
-    if (!search.isAwaited() || search.hasReportedNoSigner) return NEVER;
-    const untriedOrigins = directory.origins.filter((origin) => search.isUntried(origin));
-    if (untriedOrigins.length > 0) {
-      // One origin node can sign while the others are down, cut off or restarting.
-      const isOriginPending = search.listAttempts().some(({ node }) => directory.isOrigin(node));
-      if (isOriginPending && nowMillis < search.originDueMillis) return search.originDueMillis;
-      for (const origin of untriedOrigins) this.#startChargedAttempt(search, origin);
+    // One signer suffices while the others are down, cut off or restarting. The shields come first, to spare the origin.
+    for (const signers of [directory.shields, directory.origins]) {
+      const untried = signers.filter((signer) => search.isUntried(signer));
+      if (untried.length === 0) continue;
+      const isSignerPending = search.listAttempts().some(({ node }) => !directory.isMirror(node));
+      if (isSignerPending && nowMillis < search.roundDueMillis) return search.roundDueMillis;
+      for (const signer of untried) this.context.startAttempt(search, signer);
+      search.roundDueMillis = nowMillis + parameters.roundMillis;
     }
-    const dueMillis = this.#computeTimeoutMillis(search);
+    // Mirrors can lie that they know no signer, so no refusal shortens the wait for another node.
+    const dueMillis = Math.max(
+      ...search.listAttempts().map(({ deadlineMillis }) => deadlineMillis),
+    );
     if (nowMillis < dueMillis) return dueMillis;
     search.hasReportedNoSigner = true;
     actions.push({ type: 'ReportNoSigner', searchId: search.id });
     return NEVER;
   }
 
-  /** Returns until when a time search that an answer awaits may still wait, or 0 if there is none. */
-  computeWaitEndMillis(): number {
-    const awaited = [...this.context.timeSearches].filter(
-      (search) => search.isAwaited() && !search.hasReportedNoSigner,
-    );
-    return Math.max(0, ...awaited.map((search) => this.#computeTimeoutMillis(search)));
-  }
-
-  /** Mirrors can lie that they know no signer, so no refusal shortens the wait for another node. */
-  #computeTimeoutMillis(search: Search): number {
-    const { nowMillis, parameters } = this.context;
-    const starts = search.listAttempts().map(({ startMillis }) => startMillis);
-    return starts.length > 0 ? Math.max(...starts) + parameters.attemptTimeoutMillis : nowMillis;
-  }
-
-  /** These attempts use tokens, but do not wait for them, because the fallback is weaker than a proof. */
+  /** These attempts do not wait for tokens, because the lookup cannot succeed without them, or only by a weaker fallback. */
   #widenSearch(search: Search): void {
-    const { directory, nowMillis, parameters } = this.context;
+    const { directory, nowMillis, parameters, selector } = this.context;
     search.roundCount++;
-    search.originDueMillis = nowMillis + parameters.laterHedgeMillis;
-    while (search.attemptCount <= parameters.timeMirrorCount) {
+    search.roundDueMillis = nowMillis + parameters.roundMillis;
+    while (search.attemptCount <= OPERATOR_COUNT) {
       const operators = listAsked(search)
-        .filter((node) => !directory.isOrigin(node))
+        .filter((node) => directory.isMirror(node))
         .map((node) => directory.getOperator(node));
-      if (operators.length >= parameters.timeMirrorCount) break;
-      const mirror = this.selector.selectInside(
-        search,
+      if (operators.length >= OPERATOR_COUNT) break;
+      const mirror = selector.selectMirror(
         search.responderRegion,
         (node) => !operators.includes(directory.getOperator(node)),
       );
       if (!mirror) break;
-      this.#startChargedAttempt(search, mirror);
+      this.context.startAttempt(search, mirror);
     }
-    const origin = this.origins.selectSigner();
-    if (origin && !listAsked(search).some((node) => directory.isOrigin(node))) {
-      this.#startChargedAttempt(search, origin);
-    }
-  }
-
-  #startChargedAttempt(search: Search, node: NodeEntry): void {
-    this.context.budget.spendTokens(this.context.computeCost(node));
-    this.context.startAttempt(search, node);
+    const signers = directory.shields.length === 0 ? directory.origins : directory.shields;
+    const signer = selector.selectOperatorNode(
+      signers,
+      search.responderRegion,
+      (node) => search.isUntried(node),
+      search,
+    );
+    if (signer && listAsked(search).every((node) => directory.isMirror(node)))
+      this.context.startAttempt(search, signer);
   }
 }
 

@@ -5,7 +5,6 @@ import { createFailure } from '../policy/failure.js';
 import type { NodeEntry } from '../policy/node-directory.js';
 import type { ProbeEvent } from '../policy/policy-event.js';
 import { createPrefixRange, hashPartitionKey, Query } from '../protocol/query.js';
-import { MAX_NOTE_LENGTH } from '../protocol/signed-note.js';
 import { awaitWithTimeout } from '../wait.js';
 import { classifyFailure, isAttemptError } from './attempt-error.js';
 import type { Attempt } from './searcher.js';
@@ -43,13 +42,6 @@ export class BackgroundRequests {
   /** Makes `closeRequests` wait for a refresh of the directory. */
   trackRefresh(refresh: Promise<unknown>): void {
     trackTask(this.#refreshes, refresh);
-  }
-
-  /** Ignores the outcome: the late attempt on the same connection reports any failure. */
-  sendTailProbe(node: NodeEntry): void {
-    this.#useConnection(node, (connection) =>
-      connection.fetchBody('/v1/root', {}, MAX_NOTE_LENGTH),
-    ).catch(() => undefined);
   }
 
   /** A failure moves the client to another mirror, so that one mirror cannot withhold the directory for ever. */

@@ -63,7 +63,7 @@ export class DirectoryCache {
       'mirror',
       config.compactMirrors ? [] : config.mirrors,
     ).concat(
-      createEntries('mirror', config.shields ?? []),
+      createEntries('mirror', config.shields ?? []).map((node) => ({ ...node, isShield: true })),
       createEntries('origin', config.origins),
     );
     // Random phases spread the refreshes of clients that were installed together.
@@ -95,6 +95,7 @@ export class DirectoryCache {
       ...node,
       role: 'mirror',
       status: 'delisted',
+      isShield: undefined,
     }));
     this.#state = {
       nodes: mergeByUrl(learned, this.#configuredNodes),
@@ -123,7 +124,8 @@ export class DirectoryCache {
     const { clock } = this;
     const { cursor = '', fullRefreshedAt, nodes, regionRefreshedAt } = this.#state;
     const isEmpty =
-      !this.#compactMirrors?.regions.length && !nodes.some(({ role }) => role === 'mirror');
+      !this.#compactMirrors?.regions.length &&
+      !nodes.some(({ role, isShield }) => role === 'mirror' && !isShield);
     const isRegionDue =
       homeRegion && !isWithinInterval(clock, regionRefreshedAt, REGION_REFRESH_MS);
     const isPageDue = !isWithinInterval(clock, fullRefreshedAt, PAGE_REFRESH_MS);
@@ -220,7 +222,7 @@ export class DirectoryCache {
       return undefined;
     }
     if (!isNodeAddress(json)) return undefined;
-    const { id, url, region, weight, status, operator } = json;
+    const { id, url, region, weight, status, operator, shield } = json;
     if (isPrivateUrl(url) && !this.config.allow_private_addresses) return undefined;
     return {
       id,
@@ -230,6 +232,7 @@ export class DirectoryCache {
       role,
       status: status === 'online' || status === 'delisted' ? status : 'offline',
       ...(typeof operator === 'string' && operator !== '' && { operator }),
+      ...(shield === true && { isShield: true }),
     };
   }
 }

@@ -1,6 +1,5 @@
-import { type AttemptFailure, LookupError } from '../errors.js';
+import { type AttemptFailure, LookupError, TransportError } from '../errors.js';
 import { type FetchFunction, NodeConnection } from '../network/node-connection.js';
-import { isTemporary } from '../policy/failure.js';
 import type { NodeDirectory, NodeEntry } from '../policy/node-directory.js';
 import type { SearchAction } from '../policy/policy-action.js';
 import type { PolicyEvent, ProbeEvent } from '../policy/policy-event.js';
@@ -8,13 +7,12 @@ import type { PolicyParameters } from '../policy/policy-parameters.js';
 import type { PolicyState } from '../policy/policy-state.js';
 import { SelectionPolicy } from '../policy/selection-policy.js';
 import type { DeviceClock } from '../time/clock.js';
-import { classifyFailure, isAttemptError } from './attempt-error.js';
-import { RetryPermits } from './retry-permits.js';
+import { type AttemptError, classifyFailure, isAttemptError } from './attempt-error.js';
 
 /** While the same mirrors keep answering, only the samples change, and those are not worth a write per lookup. */
 const SAVE_INTERVAL_MS = 10_000;
-/** Refused searches hold no permit between their retries, so this spacing of their timers bounds the retry rate. */
-const REFUSED_TIMER_SPACING_MS = 10;
+/** A time request stays open after its search has found no signer, because a late proof is still useful. */
+const TIME_TIMEOUT_MS = 20_000;
 
 /** One request to one node. */
 export interface Attempt {
@@ -23,7 +21,7 @@ export interface Attempt {
   /** Aborted when the search ends. */
   readonly searchSignal: AbortSignal;
   /** Reports that the response is authentic, before any wait for a time proof or the disk. */
-  readonly reportVerified: () => void;
+  readonly reportVerified: (queueMs: number) => void;
 }
 
 /**
@@ -37,12 +35,12 @@ export type SearchTask<R> = (
 export interface SearcherOptions {
   readonly parameters: PolicyParameters;
   readonly configuredRegion: string | undefined;
+  readonly regionPrior: string | undefined;
   readonly clock: DeviceClock;
   readonly fetch: FetchFunction;
   readonly saveState: (state: PolicyState) => void;
   /** Later passes its outcome to `reportProbe`. */
   readonly startProbe: (mirror: NodeEntry) => void;
-  readonly sendTailProbe: (node: NodeEntry) => void;
   readonly onAttemptFailure?: (failure: AttemptFailure) => void;
 }
 
@@ -65,15 +63,7 @@ interface RunningSearch {
   /** Receives undefined if a time search has found no signer. */
   readonly resolve: (accepted: { result: unknown } | undefined) => void;
   readonly reject: (error: unknown) => void;
-  /** The pending attempts whose authentic answer awaits acceptance. */
-  readonly verifiedAttempts: Set<Attempt>;
   readonly onStalled: (() => void) | undefined;
-  readonly createdMs: number;
-  readonly refusingUrls: Set<string>;
-  /** The nodes that have failed this search since it last acquired a permit. */
-  readonly recentFailureUrls: Set<string>;
-  /** Whether it has released its permit, so that its next timer needs a retry permit. */
-  isStalled: boolean;
   timer?: ReturnType<typeof setTimeout>;
 }
 
@@ -81,13 +71,6 @@ interface RunningSearch {
 export class Searcher {
   readonly #policy: SelectionPolicy;
   readonly #searchesById = new Map<number, RunningSearch>();
-  readonly #refusedSearchIds = new Set<number>();
-  /** The nodes that have answered a lookup, and since then ended each attempt with an answer or a refusal. */
-  readonly #answeringUrls = new Set<string>();
-  readonly #retryPermits = new RetryPermits((searchId) => {
-    const search = this.#searchesById.get(searchId);
-    if (search) this.#setTimer(search, 0);
-  });
   /** Makes the monotonic clock comparable with the times that other workers have stored. */
   readonly #wallOffsetMs: number;
   #savedPreferredUrls = '';
@@ -103,8 +86,16 @@ export class Searcher {
     const { wallMs, monotonicMs } = options.clock();
     this.#wallOffsetMs = wallMs - monotonicMs;
     const seed = Math.floor(Math.random() * 2 ** 32);
-    const { parameters, configuredRegion: region } = options;
-    this.#policy = new SelectionPolicy(parameters, directory, region, state, seed, this.#readMs());
+    const { parameters, configuredRegion: region, regionPrior } = options;
+    this.#policy = new SelectionPolicy(
+      parameters,
+      directory,
+      region,
+      regionPrior,
+      state,
+      seed,
+      this.#readMs(),
+    );
   }
 
   setDirectory(directory: NodeDirectory): void {
@@ -116,7 +107,7 @@ export class Searcher {
   }
 
   /**
-   * @param onStalled called repeatedly once a node has refused the query and no answer is expected
+   * @param onStalled called once when a node has refused the query and no answer is expected
    * @throws LookupError when the policy gives up
    */
   async runLookup<R>(
@@ -182,12 +173,7 @@ export class Searcher {
         controller: new AbortController(),
         attemptsByUrl: new Map(),
         failuresByUrl: new Map(),
-        verifiedAttempts: new Set(),
         onStalled,
-        createdMs: this.#readMs(),
-        refusingUrls: new Set(),
-        recentFailureUrls: new Set(),
-        isStalled: false,
         resolve,
         reject,
       });
@@ -204,54 +190,15 @@ export class Searcher {
     this.#endSearch(search);
   }
 
-  /** Only a node that is known to respond retains a refused search's permit, and for one attempt. */
-  #reportIfStalled(search: RunningSearch): void {
-    if (!this.#refusedSearchIds.has(search.id) || search.verifiedAttempts.size > 0) return;
-    const expectsResponse = (url: string) =>
-      (this.#answeringUrls.has(url) || search.refusingUrls.has(url)) &&
-      !search.recentFailureUrls.has(url);
-    if ([...search.attemptsByUrl.keys()].some(expectsResponse)) return;
-    search.isStalled = true;
-    search.onStalled?.();
-    this.#retryPermits.releasePermit(search.id);
-  }
-
-  #setTimer(search: RunningSearch, delayMs: number): void {
-    clearTimeout(search.timer);
-    search.timer = setTimeout(() => this.#handleTimer(search), delayMs);
-  }
-
-  #handleTimer(search: RunningSearch): void {
-    if (search.isStalled) {
-      if (!this.#retryPermits.requestPermit(search.id)) return;
-      search.isStalled = false;
-      search.recentFailureUrls.clear();
-    }
-    this.#dispatchEvent({ type: 'TimerFired', searchId: search.id });
-    this.#reportIfStalled(search);
-  }
-
-  /** The search's age bounds the delay, so a lookup that one mirror has refused by chance soon asks another. */
-  #computeMinTimerMs({ id, createdMs }: RunningSearch): number {
-    if (!this.#refusedSearchIds.has(id)) return 0;
-    return Math.min(
-      this.#refusedSearchIds.size * REFUSED_TIMER_SPACING_MS,
-      this.#readMs() - createdMs,
-    );
-  }
-
   #endSearch(search: RunningSearch): void {
     clearTimeout(search.timer);
     this.#searchesById.delete(search.id);
-    this.#refusedSearchIds.delete(search.id);
-    this.#retryPermits.releasePermit(search.id);
     search.controller.abort();
   }
 
   #dispatchEvent(event: PolicyEvent): void {
     for (const action of this.#policy.handleEvent(event, this.#readMs())) {
       if (action.type === 'StartProbe') this.options.startProbe(action.node);
-      else if (action.type === 'SendTailProbe') this.options.sendTailProbe(action.node);
       else this.#executeAction(action);
     }
   }
@@ -269,12 +216,23 @@ export class Searcher {
       case 'CancelAttempt':
         search.attemptsByUrl.get(action.node.url)?.abort();
         search.attemptsByUrl.delete(action.node.url);
-        if (search.isLookup) this.#answeringUrls.delete(action.node.url);
+        break;
+      case 'TimeOutAttempt': {
+        const { node, timeoutMillis } = action;
+        // The reason's name makes Node close the connection.
+        search.attemptsByUrl.get(node.url)?.abort(new DOMException('timeout', 'TimeoutError'));
+        const error = new TransportError('timeout', `no progress within ${timeoutMillis} ms`);
+        this.#reportFailure(search, node, error);
+        break;
+      }
+      case 'ReportStalled':
+        search.onStalled?.();
         break;
       case 'SetTimer':
-        this.#setTimer(
-          search,
-          Math.max(action.dueMillis - this.#readMs(), this.#computeMinTimerMs(search)),
+        clearTimeout(search.timer);
+        search.timer = setTimeout(
+          () => this.#dispatchEvent({ type: 'TimerFired', searchId }),
+          action.dueMillis - this.#readMs(),
         );
         break;
       case 'ReportNoSigner':
@@ -286,34 +244,41 @@ export class Searcher {
     }
   }
 
+  #reportFailure(search: RunningSearch, node: NodeEntry, { reason, message }: AttemptError): void {
+    const failure: AttemptFailure = { nodeId: node.id, reason, message };
+    search.attemptsByUrl.delete(node.url);
+    search.failuresByUrl.set(node.url, failure);
+    this.options.onAttemptFailure?.(failure);
+  }
+
   /** The outcome of a cancelled attempt is dropped. */
   async #runAttempt(
     search: RunningSearch,
-    { node, timeoutMillis, needsPreflight }: Extract<SearchAction, { type: 'StartAttempt' }>,
+    { node, needsPreflight }: Extract<SearchAction, { type: 'StartAttempt' }>,
   ): Promise<void> {
     const { id: searchId, attemptsByUrl } = search;
     const controller = new AbortController();
     const { signal } = controller;
     attemptsByUrl.set(node.url, controller);
-    const { fetch, parameters } = this.options;
-    const reportProgress = (type: 'Connected' | 'ResponseStarted') => {
+    const { fetch } = this.options;
+    const reportProgress = (type: 'Connected' | 'Progressed') => {
       if (search.isLookup && !signal.aborted) this.#dispatchEvent({ type, searchId, node });
     };
-    const timeoutMs = needsPreflight ? parameters.repeatTimeoutMillis : timeoutMillis;
+    // The policy ends a lookup's attempt that makes no progress.
+    const timeoutMs = search.isLookup ? undefined : TIME_TIMEOUT_MS;
     const attempt: Attempt = {
       node,
       connection: new NodeConnection(fetch, node.url, timeoutMs, signal, reportProgress),
       searchSignal: search.controller.signal,
-      reportVerified: () => {
+      reportVerified: (queueMillis) => {
         signal.throwIfAborted();
-        search.verifiedAttempts.add(attempt);
-        this.#dispatchEvent({ type: 'Verified', searchId, node });
+        this.#dispatchEvent({ type: 'Verified', searchId, node, queueMillis });
       },
     };
     let accepted;
     try {
       if (needsPreflight) {
-        await new NodeConnection(fetch, node.url, timeoutMillis, signal).sendPreflight();
+        await new NodeConnection(fetch, node.url, timeoutMs, signal).sendPreflight();
         signal.throwIfAborted();
         reportProgress('Connected');
       }
@@ -321,28 +286,9 @@ export class Searcher {
     } catch (error) {
       if (signal.aborted) return;
       if (!isAttemptError(error)) throw error;
-      const failure: AttemptFailure = {
-        nodeId: node.id,
-        reason: error.reason,
-        message: error.message,
-      };
-      search.failuresByUrl.set(node.url, failure);
-      this.options.onAttemptFailure?.(failure);
-      attemptsByUrl.delete(node.url);
-      const policyFailure = classifyFailure(error);
-      if (search.isLookup && isTemporary(policyFailure) && this.#searchesById.has(searchId)) {
-        this.#refusedSearchIds.add(searchId);
-        search.refusingUrls.add(node.url);
-      } else if (search.isLookup) {
-        this.#answeringUrls.delete(node.url);
-      }
-      search.recentFailureUrls.add(node.url);
-      search.verifiedAttempts.delete(attempt);
-      this.#dispatchEvent({ type: 'Failed', searchId, node, failure: policyFailure });
-      this.#reportIfStalled(search);
+      this.#reportFailure(search, node, error);
+      this.#dispatchEvent({ type: 'Failed', searchId, node, failure: classifyFailure(error) });
       return;
-    } finally {
-      search.verifiedAttempts.delete(attempt);
     }
     if (signal.aborted) return;
     attemptsByUrl.delete(node.url);
@@ -351,20 +297,18 @@ export class Searcher {
       return;
     }
     search.resolve(accepted);
-    if (search.isLookup) this.#answeringUrls.add(node.url);
     const rootAgeMillis = Math.floor(accepted.rootAgeMs);
     this.#dispatchEvent({ type: 'Accepted', searchId, node, rootAgeMillis });
     this.#endSearch(search);
   }
 
   #saveState(isForced: boolean): void {
-    const state = this.#policy.exportState();
-    const preferredUrls = state.preferredUrls.join(' ');
+    const preferredUrls = this.#policy.getPreferredUrls().join(' ');
     const isDue = this.#readMs() >= this.#nextSaveMs || preferredUrls !== this.#savedPreferredUrls;
     if (!isForced && !isDue) return;
     this.#savedPreferredUrls = preferredUrls;
     this.#nextSaveMs = this.#readMs() + SAVE_INTERVAL_MS;
-    this.options.saveState(state);
+    this.options.saveState(this.#policy.exportState());
   }
 
   #readMs(): number {

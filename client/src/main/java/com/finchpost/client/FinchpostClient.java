@@ -95,7 +95,8 @@ public final class FinchpostClient implements Closeable {
                 options.parameters,
                 directoryCache.getDirectory(),
                 options.region,
-                regionPrior.map(PolicyState::ofRegionPrior).orElse(storedState),
+                regionPrior.orElse(null),
+                storedState,
                 policyStore::saveState,
                 timerClock,
                 options.listener);
@@ -116,7 +117,6 @@ public final class FinchpostClient implements Closeable {
         Duration attemptTimeout = Duration.ofMillis(options.parameters.attemptTimeoutMillis());
         maintenance = new DirectoryMaintenance(directoryCache, searcher, time, executor, attemptTimeout);
         searcher.setProber(maintenance::startProbe);
-        searcher.setTailProber(node -> executor.execute(() -> fetcher.sendTailProbe(node, attemptTimeout)));
     }
 
     public static ClientBuilder builder(ClientConfig config) {

@@ -14,6 +14,9 @@ import com.finchpost.transport.EventLoops;
 import com.finchpost.transport.HttpTransport;
 import com.finchpost.transport.NettyTransport;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
 
 /** A parsed {@code client.json}: everything about a client that is expensive to create. Immutable and shareable. */
 public record NetworkProfile(
@@ -25,7 +28,12 @@ public record NetworkProfile(
         return new NetworkProfile(
                 config,
                 config.decodeTrustRoot(),
-                new NodeDirectory(config.origins(), mirrors),
+                new NodeDirectory(
+                        config.origins(),
+                        mirrors,
+                        config.shields().stream().map(NodeAddress::url).collect(Collectors.toSet()),
+                        Set.of(),
+                        Map.of()),
                 ClientTls.create(config.caCertificate()),
                 // Volunteers chose the mirrors' URLs, so only the origin's are exempt.
                 AddressPolicy.of(

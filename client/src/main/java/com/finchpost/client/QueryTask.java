@@ -49,7 +49,7 @@ final class QueryTask implements SearchTask<QueryResult>, AutoCloseable {
     public Optional<Accepted<QueryResult>> runAttempt(Attempt attempt)
             throws AttemptException, IOException, InterruptedException {
         PendingAnswer pending = time.fetchAnswer(attempt.getNode(), tree, query, attempt.getTimeout(), attempt);
-        attempt.reportVerified();
+        attempt.reportVerified(pending.getQueueMillis());
         AnswerClock clock = time.awaitClock(pending);
         commitLock.lockInterruptibly();
         try {

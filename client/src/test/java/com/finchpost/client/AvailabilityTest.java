@@ -8,7 +8,6 @@ import static org.awaitility.Awaitility.await;
 
 import com.finchpost.client.FakeNetwork.Behavior;
 import com.finchpost.client.FakeNetwork.Node;
-import com.finchpost.client.policy.PolicyParameters;
 import com.finchpost.client.selection.AttemptException;
 import com.finchpost.client.selection.AttemptListener;
 import com.finchpost.protocol.directory.NodeAddress;
@@ -136,26 +135,6 @@ class AvailabilityTest {
         try (FinchpostClient client =
                 network.configureClient().region("region-0").build()) {
             assertThat(client.lookupCompany(COMPANY, 0).join().servedBy()).isEqualTo(honest.address);
-        }
-    }
-
-    @Test
-    void lateAnswerOnAnOpenConnectionIsFollowedByATailProbe() throws IOException {
-        Node mirror = addOnlyMirror();
-        // The budget must be full even if the first lookup was slow enough to hedge.
-        PolicyParameters parameters =
-                PolicyParameters.DEFAULT.withValues(Map.of("refill_millis", 1, "tail_probe_count", 1));
-        try (FinchpostClient client =
-                network.configureClient().parameters(parameters).build()) {
-            client.lookupCompany(COMPANY, 0).join();
-            var tailProbe = new CompletableFuture<Void>();
-            mirror.behavior = (path, response) -> {
-                if (path.equals("/v1/root")) {
-                    tailProbe.complete(null);
-                }
-                return tailProbe.thenApply(_ -> response);
-            };
-            assertThat(client.lookupCompany(COMPANY, 0).join().servedBy()).isEqualTo(mirror.address);
         }
     }
 

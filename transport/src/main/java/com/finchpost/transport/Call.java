@@ -102,6 +102,7 @@ final class Call {
         if (status == 0) {
             fail(Reason.CONNECTION_LOST, "response has data before its status");
         } else if (!result.isDone()) {
+            request.progress().onBodyReceived(data.readableBytes());
             observer.onData(data.readableBytes());
             updateBody(() -> body.tryAppend(data));
         }

@@ -9,4 +9,7 @@ public interface ProgressListener {
 
     /** The headers of the final response have arrived. */
     default void onResponseStarted() {}
+
+    /** {@code byteCount} more bytes of the body have arrived. */
+    default void onBodyReceived(int byteCount) {}
 }

@@ -9,7 +9,9 @@ import java.util.Comparator;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -20,6 +22,9 @@ import org.jspecify.annotations.Nullable;
  */
 public final class IdleLimitingTransport implements HttpTransport {
     private static final int MAX_IDLE_NODES = 3;
+
+    /** The policy's timeout is a cancellation after at least this time. */
+    private static final long LATE_CANCELLATION_NANOS = TimeUnit.SECONDS.toNanos(4);
 
     private static final class Node {
         final String baseUrl;
@@ -49,9 +54,10 @@ public final class IdleLimitingTransport implements HttpTransport {
     @Override
     public CompletableFuture<HttpResponse> send(HttpRequest request) {
         Node node = acquireNode(extractBaseUrl(request.url()));
+        long startNanos = System.nanoTime();
         CompletableFuture<HttpResponse> response = node.transport.send(request);
         var _ = response.handle((_, failure) -> {
-            releaseNode(node, failure);
+            releaseNode(node, failure, System.nanoTime() - startNanos);
             return node;
         });
         return response;
@@ -84,14 +90,16 @@ public final class IdleLimitingTransport implements HttpTransport {
         return node;
     }
 
-    private synchronized void releaseNode(Node node, @Nullable Throwable failure) {
+    private synchronized void releaseNode(Node node, @Nullable Throwable failure, long elapsedNanos) {
         if (failure == null) {
             node.lastResponseNumber = ++responseCount;
         }
         if (--node.pendingCount > 0) {
             return;
         }
-        if (failure instanceof TransportException cause && cause.getReason() == TransportException.Reason.TIMEOUT) {
+        if ((failure instanceof CancellationException && elapsedNanos >= LATE_CANCELLATION_NANOS)
+                || (failure instanceof TransportException cause
+                        && cause.getReason() == TransportException.Reason.TIMEOUT)) {
             // Resetting the stream would leave the bytes in the node's socket buffer to fill a slow link.
             node.transport.closeConnections();
         }

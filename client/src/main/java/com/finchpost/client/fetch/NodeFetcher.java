@@ -3,6 +3,7 @@ package com.finchpost.client.fetch;
 import com.finchpost.client.selection.AttemptException;
 import com.finchpost.client.state.TrustSnapshot;
 import com.finchpost.client.state.TrustStore;
+import com.finchpost.protocol.QueueTime;
 import com.finchpost.protocol.ReadPaths;
 import com.finchpost.protocol.RejectionReason;
 import com.finchpost.protocol.VerificationException;
@@ -82,6 +83,7 @@ public final class NodeFetcher {
             VerifiedAnswer answer,
             TrustChain chain,
             @Nullable String dateHeader,
+            long queueMillis,
             @Nullable TimeProof provenTime) {}
 
     private final HttpTransport transport;
@@ -124,6 +126,7 @@ public final class NodeFetcher {
                             checkVersion(node, verified, floor, state.getFloorVersion()),
                             signer.chain(),
                             response.getHeader("date"),
+                            QueueTime.parseMillis(response.getHeader(QueueTime.HEADER_NAME)),
                             verifyAttachedProof(response, timeRequest, signer));
                 }
                 SignedRoot served = decodeRoot(SignedRoot::decode, response.body());
@@ -175,17 +178,6 @@ public final class NodeFetcher {
             trust.adoptChain(signer.chain());
         } catch (VerificationException e) {
             throw AttemptException.ofRejection(e);
-        }
-    }
-
-    /** Requests the root, and ignores the outcome: the late attempt on the same connection reports any failure. */
-    public void sendTailProbe(NodeAddress node, Duration timeout) {
-        try {
-            var _ = fetchBody(node, ReadPaths.ROOT, SignedNote.MAX_BYTES, timeout);
-        } catch (VerificationException | AttemptException _) {
-            // Only the request's packets matter.
-        } catch (InterruptedException _) {
-            Thread.currentThread().interrupt();
         }
     }
 

@@ -3,6 +3,7 @@ package com.finchpost.client.policy;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** The recent response times in the region that the client uses, the delays that follow from them, and the nearest region. */
@@ -13,31 +14,33 @@ final class LatencyEstimator {
     /** TCP and TLS. */
     static final int HANDSHAKE_ROUND_TRIPS = 2;
 
-    /** A mirror that forwards the query to a holder needs a second round trip. */
-    private static final int FORWARDED_ROUND_TRIPS = 2;
+    static final int SAMPLE_COUNT = 16;
+    private static final long INITIAL_ROUND_TRIP_MILLIS = 40;
 
     final List<Long> samplesMillis = new ArrayList<>();
+    final boolean isHomeConfigured;
 
-    /** The region of the last winner, and of the samples. */
+    /** The region of the first preferred node, and of the samples. */
     @Nullable
     String currentRegion;
 
-    /** The configured region, or else the nearest one that has been measured. */
+    /** The configured region, or else the nearest one that has been measured, or else the prior. */
     @Nullable
     String homeRegion;
 
     long homeRoundTripMillis;
 
-    /** The home region, while its last TCP handshake took at most {@code nearbyMillis}. A mirror's queue does not delay one. */
-    private @Nullable String nearbyRegion;
+    /** The queue time that the last winner reported. */
+    long queueMillis;
 
-    final boolean isHomeConfigured;
     private final PolicyParameters parameters;
 
-    LatencyEstimator(PolicyParameters parameters, @Nullable String configuredRegion) {
+    LatencyEstimator(PolicyParameters parameters, @Nullable String configuredRegion, @Nullable String regionPrior) {
         this.parameters = parameters;
-        homeRegion = configuredRegion;
         isHomeConfigured = configuredRegion != null;
+        homeRegion = isHomeConfigured ? configuredRegion : regionPrior;
+        // A prior counts as distant until it has been measured.
+        homeRoundTripMillis = parameters.nearbyMillis() + 1L;
     }
 
     /** {@code sampleMillis} is a response time without a handshake. */
@@ -47,28 +50,14 @@ final class LatencyEstimator {
         }
         currentRegion = region;
         samplesMillis.add(sampleMillis);
-        if (samplesMillis.size() > parameters.sampleCount()) {
+        if (samplesMillis.size() > SAMPLE_COUNT) {
             samplesMillis.removeFirst();
         }
-        if (homeRegion == null && nearbyRegion != null) {
-            homeRegion = nearbyRegion;
-            homeRoundTripMillis = parameters.nearbyMillis();
-        }
         if (!isHomeConfigured
-                && !region.equals(ORIGIN_REGION)
+                && !usesOrigin()
                 && (homeRegion == null || region.equals(homeRegion) || getRoundTripMillis() < homeRoundTripMillis)) {
             adoptCurrentRegion();
         }
-    }
-
-    void recordConnectTime(String region, long connectMillis) {
-        if (region.equals(homeRegion) || (homeRegion == null && nearbyRegion == null)) {
-            nearbyRegion = connectMillis <= parameters.nearbyMillis() ? region : null;
-        }
-    }
-
-    boolean isHomeNearby() {
-        return nearbyRegion != null && nearbyRegion.equals(homeRegion);
     }
 
     void adoptCurrentRegion() {
@@ -80,6 +69,14 @@ final class LatencyEstimator {
         return ORIGIN_REGION.equals(currentRegion);
     }
 
+    boolean isAway() {
+        return !Objects.equals(homeRegion, currentRegion);
+    }
+
+    boolean isLoaded() {
+        return queueMillis >= parameters.loadedQueueMillis();
+    }
+
     /** Returns the region in which a search looks first, or null if none is known. */
     @Nullable
     String getSearchRegion() {
@@ -88,50 +85,28 @@ final class LatencyEstimator {
 
     /** Forwarding, queues and lost packets only ever add to a response time, so the least is the round trip. */
     long getRoundTripMillis() {
-        return samplesMillis.isEmpty() ? parameters.initialRoundTripMillis() : Collections.min(samplesMillis);
+        return samplesMillis.isEmpty() ? INITIAL_ROUND_TRIP_MILLIS : Collections.min(samplesMillis);
     }
 
-    /** Returns the delay of the nearby round after a request on an open connection. A tail probe needs it early. */
-    long getNearbyDelayMillis() {
-        return parameters.tailProbeCount() == 0
-                ? getWarmDelayMillis()
-                : Math.min(getRoundTripMillis() + parameters.hedgeMarginMillis(), getWarmDelayMillis());
-    }
-
-    /** Without queues, the fastest quarter of the responses takes one round trip. */
-    boolean hasQueueingDelay() {
-        return getPercentileMillis(25) > getRoundTripMillis() + parameters.hedgeMarginMillis();
-    }
-
-    /** Returns the time after which a response on an open connection is late. */
+    /**
+     * Returns the time after which a response on an open connection is late: the median, and one more round trip for a mirror
+     * that forwards the query. Queues count several times, so a client hedges less as they grow.
+     */
     long getWarmDelayMillis() {
-        long delayMillis = FORWARDED_ROUND_TRIPS * getPercentileMillis() + parameters.hedgeMarginMillis();
+        long roundTripMillis = getRoundTripMillis();
+        long medianMillis = samplesMillis.isEmpty()
+                ? roundTripMillis
+                : samplesMillis.stream().sorted().toList().get((samplesMillis.size() - 1) / 2);
+        long delayMillis = medianMillis
+                + Math.max(roundTripMillis, medianMillis - roundTripMillis)
+                + 4 * queueMillis
+                + parameters.hedgeMarginMillis();
         return Math.max(parameters.minHedgeMillis(), Math.min(delayMillis, parameters.maxDelayMillis()));
     }
 
     /** Returns the time after which a response on a new connection is late. */
     long getColdDelayMillis() {
-        return getWarmDelayMillis() + getHandshakeMillis();
-    }
-
-    long getHandshakeMillis() {
-        return Math.min(HANDSHAKE_ROUND_TRIPS * getPercentileMillis(), parameters.maxDelayMillis());
-    }
-
-    /** Returns the time after which a response from another region on a new connection is late. */
-    long getLaterDelayMillis() {
-        return Math.max(parameters.laterHedgeMillis(), getColdDelayMillis());
-    }
-
-    /** Unlike the round trip, this rises with the mirrors' queues, so a client hedges less in an overload. */
-    private long getPercentileMillis() {
-        return getPercentileMillis(parameters.hedgePercentile());
-    }
-
-    private long getPercentileMillis(int percentile) {
-        List<Long> sorted = samplesMillis.stream().sorted().toList();
-        return sorted.isEmpty()
-                ? parameters.initialRoundTripMillis()
-                : sorted.get((sorted.size() - 1) * percentile / 100);
+        return getWarmDelayMillis()
+                + Math.min(HANDSHAKE_ROUND_TRIPS * getRoundTripMillis(), parameters.maxDelayMillis());
     }
 }

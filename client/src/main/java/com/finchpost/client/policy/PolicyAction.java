@@ -14,10 +14,15 @@ public sealed interface PolicyAction {
      *
      * @param needsPreflight a browser first sends a small request, and reports its response as {@link PolicyEvent.Connected}
      */
-    record StartAttempt(int searchId, NodeAddress node, long timeoutMillis, boolean needsPreflight)
-            implements SearchAction {}
+    record StartAttempt(int searchId, NodeAddress node, boolean needsPreflight) implements SearchAction {}
 
     record CancelAttempt(int searchId, NodeAddress node) implements SearchAction {}
+
+    /** Cancels an attempt that has made no progress for {@code timeoutMillis}. The policy has recorded the failure. */
+    record TimeOutAttempt(int searchId, NodeAddress node, long timeoutMillis) implements SearchAction {}
+
+    /** Nodes have refused the lookup and none is expected to answer, so it stops counting toward the concurrency limit. */
+    record ReportStalled(int searchId) implements SearchAction {}
 
     /** Replaces the search's timer. */
     record SetTimer(int searchId, long dueMillis) implements SearchAction {}
@@ -30,10 +35,4 @@ public sealed interface PolicyAction {
 
     /** Sends a small verifiable query twice, because only the second response is free of a handshake. */
     record StartProbe(NodeAddress node) implements PolicyAction {}
-
-    /**
-     * Requests the root on the connection of a late attempt, and ignores the response. Its packets let TCP detect the loss of an earlier one
-     * without waiting for the retransmission timeout.
-     */
-    record SendTailProbe(NodeAddress node) implements PolicyAction {}
 }

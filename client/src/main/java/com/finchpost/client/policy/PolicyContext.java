@@ -3,227 +3,144 @@ package com.finchpost.client.policy;
 import com.finchpost.client.policy.PolicyAction.CancelAttempt;
 import com.finchpost.client.policy.PolicyAction.StartAttempt;
 import com.finchpost.client.policy.Search.Attempt;
+import com.finchpost.client.policy.Search.FailedNode;
 import com.finchpost.protocol.directory.NodeAddress;
 import java.util.ArrayList;
-import java.util.Comparator;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
-import java.util.TreeSet;
+import java.util.Objects;
 import java.util.function.Predicate;
-import org.jspecify.annotations.Nullable;
 
-/** What the schedules of one client share: its knowledge of the nodes, its searches, and the actions of the present event. */
+/** What the schedules of one client share: its knowledge of the nodes, its attempts, and the actions of the present event. */
 final class PolicyContext {
+    /** A repeated attempt, or one after a preflight, gets this many timeouts: its node or the link may be slow. */
+    private static final int SLOW_TIMEOUT_FACTOR = 4;
+
     final PolicyParameters parameters;
     final SeededRandom random;
     final LatencyEstimator latency;
+    final HealthTable table;
+    final NodeSelector selector;
     final RetryBudget budget;
-
-    /** The last mirrors that won, newest first. */
-    final List<String> preferredUrls = new ArrayList<>();
-
-    /** When each mirror last won. An attempt that starts later and finds the mirror unreachable removes the entry. */
-    final Map<String, Long> winMillisByUrl = new HashMap<>();
-
-    final ExpiryTable connections;
-    final ExpiryTable penalties;
-
-    /** Oldest first. */
-    final Map<Integer, Search> searchesById = new LinkedHashMap<>();
-
-    // Thousands of refused lookups can be waiting for their timers, so a common event must not visit them all.
-    final Set<Search> lookups = new LinkedHashSet<>();
-    final Set<Search> timeSearches = new LinkedHashSet<>();
-
-    /** Includes every lookup with a pending attempt. */
-    private final Set<Search> activeLookups = new LinkedHashSet<>();
-
-    /** Includes every lookup that awaits a mirror. Thousands of refused ones can await a silent origin alone. */
-    private final Set<Search> mirrorLookups = new TreeSet<>(Comparator.comparingInt(search -> search.id));
-
+    final CircuitBreaker breaker;
     final List<PolicyAction> actions = new ArrayList<>();
+
+    /** The number of lookups that await each node, in the order of the first. */
+    final Map<NodeAddress, Integer> pendingCountsByNode = new LinkedHashMap<>();
+
     NodeDirectory directory;
     long nowMillis;
+    int lookupCount;
+
+    /** For how long lookups have been pending since one was answered. */
+    long stallMillis;
+
+    /** From when a client that the origin has answered starts its lookups there. */
+    long originPreferenceMillis;
 
     PolicyContext(
-            PolicyParameters parameters,
-            NodeDirectory directory,
-            @Nullable String configuredRegion,
-            int seed,
-            long nowMillis) {
+            PolicyParameters parameters, NodeDirectory directory, LatencyEstimator latency, int seed, long nowMillis) {
         this.parameters = parameters;
         this.directory = directory;
+        this.latency = latency;
         this.nowMillis = nowMillis;
         random = new SeededRandom(seed);
-        latency = new LatencyEstimator(parameters, configuredRegion);
-        budget = new RetryBudget(parameters, nowMillis);
-        connections = new ExpiryTable(parameters.preferredCount());
-        penalties = new ExpiryTable(parameters.penaltyCount());
-    }
-
-    boolean isConnected(NodeAddress node) {
-        return connections.getRemainingMillis(node.url(), nowMillis) > 0;
+        table = new HealthTable(this);
+        selector = new NodeSelector(this);
+        budget = new RetryBudget(this);
+        breaker = new CircuitBreaker(this);
     }
 
     boolean needsConnection(NodeAddress node) {
-        return !isConnected(node) && !budget.isConnecting(node);
+        return !table.isConnected(node) && !budget.isConnecting(node);
     }
 
-    int computeCost(NodeAddress node) {
-        return needsConnection(node) ? parameters.connectionTokens() : 1;
+    /** Returns whether the client may spend the mirrors' capacity on hedges and probes. */
+    boolean hasSpareCapacity() {
+        return !latency.isLoaded() && !breaker.wasRecentlyRefused() && !breaker.isOverloaded();
     }
 
-    long getPenaltyMillis(NodeAddress node) {
-        return penalties.getRemainingMillis(node.url(), nowMillis);
+    long computeStallMillis(Search search) {
+        return Math.max(stallMillis, nowMillis - search.startMillis);
     }
 
-    /** Records the end of a request that was not cancelled. */
-    void recordResponse(NodeAddress node, boolean hasResponded) {
-        budget.recordConnectionEnd(node, nowMillis);
-        if (hasResponded) {
-            connections.setExpiry(node.url(), nowMillis + parameters.keepAliveMillis());
-        } else {
-            connections.removeExpiry(node.url());
-        }
+    boolean prefersOrigin() {
+        return latency.usesOrigin() && nowMillis >= originPreferenceMillis && !breaker.isOverloaded();
     }
 
-    void extendPenalty(NodeAddress node, long durationMillis) {
-        penalties.setExpiry(node.url(), nowMillis + Math.max(durationMillis, getPenaltyMillis(node)));
-    }
-
-    /** A mirror that is busy, behind or unreachable stays preferred, since leaving each one adds handshakes to an overload. */
-    void penalizeMirror(NodeAddress mirror, Failure failure) {
-        switch (failure.kind()) {
-            case BUSY, BEHIND ->
-                extendPenalty(mirror, Math.min(failure.retryAfterMillis(), parameters.penaltyMillis()));
-            case UNREACHABLE -> extendPenalty(mirror, parameters.penaltyMillis());
-            case REJECTED -> {
-                extendPenalty(mirror, parameters.penaltyMillis());
-                preferredUrls.remove(mirror.url());
-            }
-            case FORGED -> {
-                extendPenalty(mirror, parameters.demotionMillis());
-                preferredUrls.remove(mirror.url());
-            }
-            case UNJUDGED -> {}
-        }
-    }
-
-    boolean isDemoted(NodeAddress mirror) {
-        return getPenaltyMillis(mirror) > parameters.penaltyMillis();
-    }
-
-    /** One valid answer ends a penalty, but not a demotion. */
-    void preferMirror(NodeAddress mirror) {
-        if (!isDemoted(mirror)) {
-            penalties.removeExpiry(mirror.url());
-        }
-        preferredUrls.remove(mirror.url());
-        preferredUrls.addFirst(mirror.url());
-        winMillisByUrl.put(mirror.url(), nowMillis);
-        if (preferredUrls.size() > parameters.preferredCount()) {
-            preferredUrls.removeLast();
-        }
-    }
-
-    /** Returns the preferred mirrors of the region in which a search looks first. */
+    /** Returns the preferred nodes in the search region. A shield or origin node counts only while it is first and connected. */
     List<NodeAddress> listPreferred() {
-        List<NodeAddress> mirrors = new ArrayList<>();
-        for (String url : preferredUrls) {
-            NodeAddress mirror = directory.findMirror(url);
-            if (mirror != null && mirror.region().equals(latency.getSearchRegion())) {
-                mirrors.add(mirror);
-            }
-        }
-        return mirrors;
-    }
-
-    void addSearch(Search search) {
-        searchesById.put(search.id, search);
-        (search.isLookup ? lookups : timeSearches).add(search);
-    }
-
-    void removeSearch(Search search) {
-        searchesById.remove(search.id);
-        (search.isLookup ? lookups : timeSearches).remove(search);
-        activeLookups.remove(search);
-        mirrorLookups.remove(search);
-    }
-
-    /** Returns the lookups with a pending attempt, oldest first. */
-    List<Search> listActiveLookups() {
-        activeLookups.removeIf(search -> search.attemptsByUrl.isEmpty());
-        return activeLookups.stream()
-                .sorted(Comparator.comparingInt(search -> search.id))
-                .toList();
-    }
-
-    /** Returns the mirrors that lookups are waiting for, oldest lookup first. */
-    List<NodeAddress> listLookupMirrors() {
-        mirrorLookups.removeIf(search ->
-                search.attemptsByUrl.values().stream().map(Attempt::node).allMatch(directory::isOrigin));
-        return mirrorLookups.stream()
-                .flatMap(search -> search.attemptsByUrl.values().stream())
-                .map(Attempt::node)
-                .filter(node -> !directory.isOrigin(node))
-                .toList();
-    }
-
-    /** Returns the nodes that lookups are waiting for. */
-    List<NodeAddress> listLookupNodes() {
-        return listActiveLookups().stream()
-                .flatMap(search -> search.attemptsByUrl.values().stream())
-                .map(Attempt::node)
-                .distinct()
+        return table.preferredUrls.stream()
+                .map(directory::findNode)
+                .filter(Objects::nonNull)
+                .filter(node -> directory.isMirror(node)
+                        ? node.region().equals(latency.getSearchRegion())
+                        : table.preferredUrls.indexOf(node.url()) == 0
+                                && table.isConnected(node)
+                                && (directory.isShield(node) || prefersOrigin()))
                 .toList();
     }
 
     /** Starts an attempt without consulting the budget. */
     void startAttempt(Search search, NodeAddress node) {
-        long timeoutMillis = search.isLookup && search.countFailures(node) == 0
-                ? parameters.attemptTimeoutMillis()
-                : parameters.repeatTimeoutMillis();
-        if (needsConnection(node)) {
-            budget.recordConnectionStart(node, nowMillis + timeoutMillis);
-        } else if (!isConnected(node)) {
-            search.joinedUrls.add(node.url());
-        }
+        boolean isConnected = table.isConnected(node);
         boolean needsPreflight = search.isLookup
-                && !isConnected(node)
+                && !isConnected
+                && !directory.isShield(node)
                 && parameters.preflightThreshold() > 0
                 && search.attemptsByUrl.size() >= parameters.preflightThreshold();
-        if (needsPreflight) {
-            search.preflightUrls.add(node.url());
-        } else {
-            search.preflightUrls.remove(node.url());
+        boolean isRepeat = search.countFailures(node) > 0;
+        long timeoutMillis = parameters.attemptTimeoutMillis();
+        long slowMillis = SLOW_TIMEOUT_FACTOR * timeoutMillis;
+        var attempt = new Attempt(
+                node, isConnected, needsPreflight, isRepeat || needsPreflight ? slowMillis : timeoutMillis, nowMillis);
+        attempt.deadlineMillis = nowMillis + (isRepeat ? slowMillis : timeoutMillis);
+        if (needsConnection(node)) {
+            budget.recordConnectionStart(node);
+            attempt.opensConnection = !needsPreflight;
         }
-        search.attemptsByUrl.put(node.url(), new Attempt(node, nowMillis, isConnected(node), Search.NEVER));
-        if (isConnected(node)) {
-            search.connectedUrls.add(node.url());
-        } else {
-            search.connectedUrls.remove(node.url());
-        }
+        search.attemptsByUrl.put(node.url(), attempt);
         search.attemptCount++;
         if (search.isLookup) {
-            activeLookups.add(search);
-            if (!directory.isOrigin(node)) {
-                mirrorLookups.add(search);
-            }
+            table.recordAttempt(node);
+            pendingCountsByNode.merge(node, 1, Integer::sum);
         }
-        actions.add(new StartAttempt(search.id, node, timeoutMillis, needsPreflight));
+        actions.add(new StartAttempt(search.id, node, needsPreflight));
     }
 
-    /** A cancelled node counts as untried. */
+    void removeAttempt(Search search, Attempt attempt) {
+        search.attemptsByUrl.remove(attempt.node.url());
+        if (search.isLookup) {
+            pendingCountsByNode.computeIfPresent(attempt.node, (_, count) -> count == 1 ? null : count - 1);
+        }
+    }
+
+    /** A cancelled node counts as untried in {@code search}. */
     void cancelAttempts(Search search, Predicate<Attempt> filter) {
         for (Attempt attempt : List.copyOf(search.attemptsByUrl.values())) {
             if (filter.test(attempt)) {
-                search.attemptsByUrl.remove(attempt.node().url());
-                actions.add(new CancelAttempt(search.id, attempt.node()));
+                removeAttempt(search, attempt);
+                actions.add(new CancelAttempt(search.id, attempt.node));
+                if (search.isLookup
+                        && stallMillis >= parameters.scanDelayMillis()
+                        && !attempt.isVerified()
+                        && nowMillis - attempt.startMillis < 2L * parameters.roundMillis()) {
+                    table.recordInconclusiveAttempt(attempt.node);
+                }
             }
+        }
+    }
+
+    void recordFailure(Search search, Attempt attempt, Failure failure) {
+        NodeAddress node = attempt.node;
+        removeAttempt(search, attempt);
+        search.failuresByUrl.putLast(
+                node.url(), new FailedNode(node, failure, search.countFailures(node) + 1, nowMillis));
+        table.recordConnection(node, failure.kind() != Failure.Kind.UNREACHABLE);
+        // A node that cannot get the time signed may still serve lookups.
+        if (search.isLookup || failure.kind() == Failure.Kind.FORGED) {
+            table.recordFailure(node, failure, attempt.startMillis);
         }
     }
 }

@@ -28,12 +28,6 @@ public record PolicyState(
     /** A property of the node at {@code url} that ends at {@code untilMillis}. */
     public record Expiry(String url, long untilMillis) {}
 
-    /** Returns a new client's state. Its home region counts as slower than any that the client then measures. */
-    public static PolicyState ofRegionPrior(String region) {
-        return new PolicyState(
-                List.of(), List.of(), List.of(), region, Integer.MAX_VALUE, null, List.of(), 0, 0, List.of(), 0, 0);
-    }
-
     /** Returns the state for a process that has not inherited the connections. */
     public PolicyState withoutConnections() {
         return new PolicyState(

@@ -5,25 +5,33 @@ import com.finchpost.protocol.directory.NodeAddress;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Objects;
 import java.util.Set;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
-/** Looks for a nearer or a more current mirror. Probes start only after a lookup, so an idle client sends nothing. */
+/** Looks for a nearer mirror, a more current one, or a standby. Probes start only after a lookup, so an idle client sends nothing. */
 final class ProbeSchedule {
-    /** While the origin is stopped, every comparison is a handshake that gains nothing. */
+    static final long MIN_INTERVAL_MILLIS = 1_000;
+    static final long MAX_INTERVAL_MILLIS = 1_800_000;
+
+    /** While the origin is stopped, every comparison of roots is a handshake that gains nothing. */
     private static final int RECHECK_FACTOR = 3;
+
+    private static final int MAX_WIDTH = 3;
+
+    /** A probed mirror must be nearer by this much. */
+    private static final long MIN_GAIN_MILLIS = 15;
 
     /** The regions that were no nearer than the current one. */
     final Set<String> probedRegions = new LinkedHashSet<>();
 
-    long intervalMillis;
+    long intervalMillis = MIN_INTERVAL_MILLIS;
     long dueMillis;
 
     private final PolicyContext context;
     private final PolicyParameters parameters;
     private final LatencyEstimator latency;
-    private final MirrorSelector selector;
+    private final HealthTable table;
 
     /** Differs between clients, so that they do not all connect at once when the origin stops. */
     private final long suspectAgeMillis;
@@ -31,166 +39,168 @@ final class ProbeSchedule {
     private long rootAgeMillis;
     private long lagDueMillis;
     private boolean wasProbeAsOld;
-
-    /** A client on the origin probes its home region and any region in turn. */
-    private boolean hasProbedHome;
-
     private boolean hasLeftOverload;
+    private int roundCount;
 
-    ProbeSchedule(PolicyContext context, MirrorSelector selector) {
+    ProbeSchedule(PolicyContext context) {
         this.context = context;
-        this.selector = selector;
         parameters = context.parameters;
         latency = context.latency;
-        intervalMillis = parameters.probeIntervalMillis();
+        table = context.table;
         suspectAgeMillis = parameters.suspectAgeMillis() + context.random.drawInteger(parameters.suspectAgeMillis());
     }
 
-    /** Called after a lookup whose winner has been recorded. */
-    void startDueProbes(long newRootAgeMillis, boolean hasChangedRegion, boolean suspectsOverload) {
+    /** Called when the client has moved to another region, or to a shield. */
+    void restartProbes() {
+        hasLeftOverload = context.breaker.isOverloaded();
+        intervalMillis = (hasLeftOverload ? 8 : 1) * MIN_INTERVAL_MILLIS;
+        dueMillis = context.nowMillis;
+        roundCount = 0;
+        probedRegions.clear();
+    }
+
+    /** Called after {@code winner} has been recorded. {@code losers} are the mirrors of its region that were pending beside it. */
+    void startDueProbes(NodeAddress winner, long newRootAgeMillis, List<NodeAddress> losers) {
         rootAgeMillis = newRootAgeMillis;
-        if (hasChangedRegion) {
-            hasLeftOverload = suspectsOverload;
-            hasProbedHome = suspectsOverload;
-            // An early return from another region would renew the overload.
-            long delayMillis = suspectsOverload && !latency.usesOrigin() ? parameters.maxDelayMillis() : 0;
-            intervalMillis = Math.max(2 * delayMillis, parameters.probeIntervalMillis());
-            dueMillis = context.nowMillis + delayMillis;
-            probedRegions.clear();
-        }
-        if (suspectsOverload && !latency.usesOrigin()) {
-            dueMillis = Math.max(dueMillis, context.nowMillis + parameters.overloadProbeMillis());
-        }
         if (rootAgeMillis < suspectAgeMillis) {
             wasProbeAsOld = false;
         } else if (context.nowMillis >= lagDueMillis && !latency.usesOrigin()) {
             // Age alone does not tell a lagging mirror from an origin that has stopped. A whole region may lag too.
-            lagDueMillis = context.nowMillis + parameters.probeIntervalMillis();
-            NodeAddress mirror = wasProbeAsOld ? null : selectIn(latency.currentRegion);
-            tryStartProbes(listPresent(mirror != null ? mirror : selectIn(null)), false);
+            lagDueMillis = context.nowMillis + MIN_INTERVAL_MILLIS;
+            startProbe(selectIn(wasProbeAsOld ? null : latency.currentRegion));
         }
-        if (context.nowMillis >= dueMillis) {
-            probeNearerMirrors();
+        // Probes would add handshakes to an overload, and an early return would renew it. Only the origin must be left
+        // anyway.
+        if (context.nowMillis < dueMillis || (!context.hasSpareCapacity() && !context.prefersOrigin())) {
+            return;
+        }
+        if (intervalMillis >= MAX_INTERVAL_MILLIS) {
+            probedRegions.clear();
+        }
+        List<NodeAddress> mirrors = selectMirrors(winner, losers);
+        if (!mirrors.isEmpty() || !probedRegions.isEmpty()) {
+            mirrors.forEach(this::startProbe);
+            roundCount++;
+            dueMillis = context.nowMillis + intervalMillis;
+            // Silent mirrors pay nothing for a probe, and a shield or the origin must be relieved as soon as they
+            // return.
+            long urgentMillis = (hasLeftOverload ? 16 : 2) * MIN_INTERVAL_MILLIS;
+            intervalMillis = Math.min(
+                    2 * intervalMillis, context.directory.isMirror(winner) ? MAX_INTERVAL_MILLIS : urgentMillis);
         }
     }
 
-    void recordFailure(NodeAddress mirror, Failure failure) {
-        context.penalizeMirror(mirror, failure);
-        hasLeftOverload |= failure.kind() == Failure.Kind.BUSY;
-    }
-
-    void recordAnswer(NodeAddress mirror, long roundTripMillis, long probedAgeMillis) {
+    /** Returns whether the client has moved to {@code mirror}. */
+    boolean recordAnswer(NodeAddress mirror, long roundTripMillis, long probedAgeMillis) {
+        long maxLagMillis = parameters.suspectAgeMillis() / 2;
         long leadMillis = rootAgeMillis - probedAgeMillis;
-        boolean isHome = mirror.region().equals(latency.homeRegion);
-        boolean isNearer = roundTripMillis + parameters.hedgeMarginMillis() < latency.getRoundTripMillis()
-                || (isHome && latency.isHomeConfigured && !mirror.region().equals(latency.currentRegion));
-        boolean isCurrentLagging = rootAgeMillis >= suspectAgeMillis && leadMillis > parameters.maxLagMillis();
-        if (isCurrentLagging && !latency.usesOrigin()) {
-            context.listPreferred().stream()
-                    .findFirst()
-                    .ifPresent(lagging -> context.penalizeMirror(lagging, Failure.of(Failure.Kind.REJECTED)));
+        if (-leadMillis > maxLagMillis) {
+            table.recordFailure(mirror, Failure.of(Failure.Kind.REJECTED), context.nowMillis);
+            recordNoGain(mirror);
+            return false;
         }
-        if (-leadMillis > parameters.maxLagMillis()) {
-            context.penalizeMirror(mirror, Failure.of(Failure.Kind.REJECTED));
-        } else if (isCurrentLagging || isNearer || latency.usesOrigin()) {
-            context.preferMirror(mirror);
+        NodeAddress current = context.listPreferred().stream().findFirst().orElse(null);
+        boolean usesMirror = current != null && context.directory.isMirror(current);
+        boolean isHome = mirror.region().equals(latency.homeRegion);
+        boolean isCurrentRegion = mirror.region().equals(latency.currentRegion);
+        boolean isNearer = roundTripMillis + MIN_GAIN_MILLIS < latency.getRoundTripMillis()
+                || (isHome && latency.isHomeConfigured && !isCurrentRegion);
+        boolean isCurrentLagging = rootAgeMillis >= suspectAgeMillis && leadMillis > maxLagMillis;
+        if (isCurrentLagging && current != null) {
+            table.recordFailure(current, Failure.of(Failure.Kind.REJECTED), context.nowMillis);
+        }
+        if (isCurrentLagging || isNearer || latency.usesOrigin() || (!usesMirror && (isHome || isCurrentRegion))) {
+            table.recordAnswer(mirror, 0);
             latency.addSample(mirror.region(), roundTripMillis);
             rootAgeMillis = probedAgeMillis;
-            return;
-        } else if (isHome && !latency.isHomeConfigured && !latency.isHomeNearby()) {
-            // The device has moved, or the earlier measurement was wrong.
-            latency.adoptCurrentRegion();
+            return true;
         }
-        probedRegions.add(mirror.region());
+        if (isCurrentRegion) {
+            table.recordAnswer(mirror, mirror.equals(current) ? 0 : 1);
+        } else if (isHome && !latency.isHomeConfigured) {
+            // The device has moved, or the prior was wrong.
+            latency.adoptCurrentRegion();
+            restartProbes();
+        }
+        recordNoGain(mirror);
+        return false;
+    }
+
+    private void recordNoGain(NodeAddress mirror) {
+        if (!mirror.region().equals(latency.currentRegion)) {
+            probedRegions.add(mirror.region());
+        }
         if (rootAgeMillis >= suspectAgeMillis) {
             wasProbeAsOld = true;
             lagDueMillis = context.nowMillis + RECHECK_FACTOR * suspectAgeMillis;
         }
     }
 
-    /** Regions that have not answered are probed ever more rarely, and at the longest interval all are probed anew. */
-    private void probeNearerMirrors() {
-        if (intervalMillis >= parameters.maxProbeIntervalMillis()) {
-            probedRegions.clear();
-        }
-        List<NodeAddress> mirrors = selectNearerMirrors();
-        if (tryStartProbes(mirrors, !probedRegions.isEmpty())
-                || (mirrors.isEmpty() && (!probedRegions.isEmpty() || defersRegionProbes()))) {
-            dueMillis = context.nowMillis + Math.min(intervalMillis, parameters.maxProbeIntervalMillis());
-            // Silent mirrors pay nothing for a probe, and the origin must be relieved as soon as they return.
-            long maxMillis = latency.usesOrigin() && !hasLeftOverload
-                    ? 2L * parameters.probeIntervalMillis()
-                    : parameters.maxProbeIntervalMillis();
-            intervalMillis = Math.min(2 * intervalMillis, maxMillis);
-        }
-    }
-
-    private List<NodeAddress> selectNearerMirrors() {
+    private List<NodeAddress> selectMirrors(NodeAddress winner, List<NodeAddress> losers) {
+        List<NodeAddress> mirrors = new ArrayList<>();
         String home = latency.homeRegion;
-        if (latency.usesOrigin()) {
-            NodeAddress mirror = hasProbedHome ? null : selectIn(home);
-            hasProbedHome = mirror != null;
-            return listPresent(mirror != null ? mirror : selectIn(null));
-        }
-        if (!Objects.equals(home, latency.currentRegion)) {
-            NodeAddress mirror = selectIn(home);
-            if (latency.isHomeConfigured || (mirror != null && !context.directory.isInactive(mirror))) {
-                return listPresent(mirror);
+        boolean isAway = latency.isAway();
+        if (isAway || !context.directory.isMirror(winner)) {
+            // A client on a shield or the origin takes a mirror that is no farther, if its home region has none.
+            boolean isHomeTurn = roundCount % 2 == (hasLeftOverload ? 0 : 1) || context.directory.isMirror(winner);
+            int width = roundCount == 0 && !context.directory.isMirror(winner) && !hasLeftOverload ? MAX_WIDTH : 1;
+            for (int count = 0; count < width; count++) {
+                addSelected(mirrors, isHomeTurn ? home : latency.usesOrigin() ? null : latency.currentRegion);
             }
         }
-        List<NodeAddress> mirrors = new ArrayList<>();
-        if (!latency.isHomeConfigured
-                && !defersRegionProbes()
-                && latency.getRoundTripMillis() > parameters.nearbyMillis()) {
-            List<String> regions = new ArrayList<>(context.directory.getRegions());
-            regions.removeIf(region -> region.equals(latency.currentRegion) || probedRegions.contains(region));
-            // Each answer widens the next round, so the width doubles unless mirrors shed the probes.
-            int width = parameters.probeWidth() + probedRegions.size();
-            // Once some regions have answered, the last probe of each other one has failed, unless width excluded it.
-            boolean isRepeat = !probedRegions.isEmpty() && 2 * regions.size() <= width;
-            for (String region : context.random.drawSample(regions, width)) {
-                mirrors.addAll(listPresent(selectIn(region)));
-                if (isRepeat) {
-                    mirrors.addAll(listPresent(selectIn(region)));
+        boolean isFar = !latency.isHomeConfigured
+                && !latency.usesOrigin()
+                && latency.getRoundTripMillis() > parameters.nearbyMillis()
+                && latency.homeRoundTripMillis > parameters.nearbyMillis();
+        if (isFar) {
+            for (String region : context.directory.getRegions()) {
+                if (!region.equals(latency.currentRegion) && !probedRegions.contains(region)) {
+                    // A region that has not answered when others have gets several probes.
+                    for (int count = 0; count < (probedRegions.isEmpty() ? 1 : MAX_WIDTH); count++) {
+                        addSelected(mirrors, region);
+                    }
                 }
             }
         }
-        return mirrors.stream().distinct().toList();
-    }
-
-    /**
-     * Slow responses of a nearby region show queues, and probes of all regions would spread that overload. They still run
-     * at the longest interval, because a proxy may have answered the TCP handshake.
-     */
-    private boolean defersRegionProbes() {
-        return latency.isHomeNearby() && intervalMillis < parameters.maxProbeIntervalMillis();
-    }
-
-    private @Nullable NodeAddress selectIn(@Nullable String region) {
-        return selector.selectProbed(
-                region == null ? context.directory.getMirrors() : context.directory.getMirrorsIn(region));
-    }
-
-    private boolean tryStartProbes(List<NodeAddress> mirrors, boolean isRepeat) {
-        long cost = mirrors.stream().mapToLong(context::computeCost).sum();
-        // Probes leave tokens for hedges. Those that relieve the origin or repeat failed ones are free.
-        long requiredCount = latency.usesOrigin() || isRepeat
-                ? 0
-                : Math.min(cost + parameters.budgetTokens() / 4, parameters.budgetTokens());
-        if (mirrors.isEmpty() || !context.budget.hasTokens(requiredCount) || !context.budget.allowsConnectionStart()) {
-            return false;
-        }
-        context.budget.spendTokens(requiredCount == 0 ? 0 : cost);
-        for (NodeAddress mirror : mirrors) {
-            if (context.needsConnection(mirror)) {
-                context.budget.recordConnectionStart(mirror, context.nowMillis + parameters.attemptTimeoutMillis());
+        if (mirrors.isEmpty()
+                && !isAway
+                && parameters.preflightThreshold() > 0
+                && context.listPreferred().stream().filter(table::isHealthy).count() < 2) {
+            // The hedge needs a second live mirror, and a browser cannot see that a loser has connected.
+            mirrors.addAll(losers);
+            if (mirrors.isEmpty()) {
+                addSelected(mirrors, latency.currentRegion);
             }
+        }
+        return mirrors;
+    }
+
+    private void addSelected(List<NodeAddress> mirrors, @Nullable String region) {
+        NodeAddress mirror = selectIn(region);
+        if (mirror != null && !mirrors.contains(mirror)) {
+            mirrors.add(mirror);
+        }
+    }
+
+    /** A probe of a mirror whose handshake is unanswered would wait for the same handshake. */
+    private @Nullable NodeAddress selectIn(@Nullable String region) {
+        List<NodeAddress> mirrors =
+                region == null ? context.directory.getMirrors() : context.directory.getMirrorsIn(region);
+        NodeAddress current = context.listPreferred().stream().findFirst().orElse(null);
+        boolean isCurrentExcluded = !latency.usesOrigin();
+        Predicate<NodeAddress> isAllowed =
+                node -> !table.isDemoted(node) && !(isCurrentExcluded && node.equals(current));
+        NodeAddress mirror = table.selectNode(mirrors, isAllowed.and(node -> !context.budget.isConnecting(node)));
+        return mirror != null ? mirror : table.selectNode(mirrors, isAllowed);
+    }
+
+    private void startProbe(@Nullable NodeAddress mirror) {
+        if (mirror != null && context.budget.allowsConnectionStart()) {
+            if (context.needsConnection(mirror)) {
+                context.budget.recordConnectionStart(mirror);
+            }
+            table.recordAttempt(mirror);
             context.actions.add(new StartProbe(mirror));
         }
-        return true;
-    }
-
-    private static List<NodeAddress> listPresent(@Nullable NodeAddress mirror) {
-        return mirror == null ? List.of() : List.of(mirror);
     }
 }

@@ -1,84 +1,100 @@
 package com.finchpost.client.policy;
 
 import com.finchpost.protocol.directory.NodeAddress;
-import java.util.HashSet;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
-/** The state of one lookup or one search for a time proof. */
+/** The state of one lookup or one search for a time proof. Its times move forward when the client has been paused. */
 final class Search {
     static final long NEVER = Long.MAX_VALUE;
 
-    /** A request in flight. {@code verifiedMillis} is {@link #NEVER} until it has an authentic response. */
-    record Attempt(NodeAddress node, long startMillis, boolean wasConnected, long verifiedMillis) {
+    /** A request in flight. */
+    static final class Attempt {
+        final NodeAddress node;
+        final boolean wasConnected;
+        final boolean hasPreflight;
+        final long timeoutMillis;
+        final long startMillis;
+
+        /** When it times out, unless it makes progress. */
+        long deadlineMillis;
+
+        /** Whether the node has completed a handshake or sent bytes for this attempt. */
+        boolean isResponding;
+
+        /** Whether it opens a connection without a preflight, so that it can measure the TCP handshake. */
+        boolean opensConnection;
+
+        long connectMillis = NEVER;
+
+        /** Whether it follows a refusal, and goes beyond the mirrors that the client was using. */
+        boolean isFailover;
+
+        /** When its authentic response arrived. */
+        long verifiedMillis = NEVER;
+
+        long queueMillis;
+
+        Attempt(NodeAddress node, boolean wasConnected, boolean hasPreflight, long timeoutMillis, long startMillis) {
+            this.node = node;
+            this.wasConnected = wasConnected;
+            this.hasPreflight = hasPreflight;
+            this.timeoutMillis = timeoutMillis;
+            this.startMillis = startMillis;
+        }
+
         boolean isVerified() {
             return verifiedMillis != NEVER;
         }
     }
 
-    /** A node's last failure in this search, the number of its failures, when it may be asked again, and when it last failed. */
-    record FailedNode(NodeAddress node, Failure failure, int failureCount, long retryMillis, long failedMillis) {}
+    /** A node's last failure in this search, the number of its failures, and when it last failed. */
+    record FailedNode(NodeAddress node, Failure failure, int failureCount, long failedMillis) {}
 
     final int id;
     final boolean isLookup;
     final Map<String, Attempt> attemptsByUrl = new LinkedHashMap<>();
-    final Map<String, FailedNode> failuresByUrl = new LinkedHashMap<>();
 
-    /** The nodes whose last attempt has, or had, an established connection. */
-    final Set<String> connectedUrls = new HashSet<>();
+    /** A refusal may depend on the query, so each search also keeps its own failures. The oldest is first. */
+    final LinkedHashMap<String, FailedNode> failuresByUrl = new LinkedHashMap<>();
 
-    /** The nodes whose last attempt began with a preflight. Its response adds the node to {@link #connectedUrls}. */
-    final Set<String> preflightUrls = new HashSet<>();
-
-    /** The nodes whose connection another request was already opening when this search asked them. */
-    final Set<String> joinedUrls = new HashSet<>();
-
-    /** The mirrors that this search has taken from the scan's position. */
-    final Set<String> scannedUrls = new HashSet<>();
-
-    /** The nodes that have finally failed a concurrent lookup, for a reason that does not depend on its query. */
-    final Set<String> sharedFailureUrls = new HashSet<>();
-
-    /** Moves by the length of a pause. */
     long startMillis;
-
-    /** When the first authentic answer arrived, while its acceptance lasts. More requests would not shorten that. */
-    long pausedMillis = NEVER;
-
     long timerMillis = NEVER;
-    long hedgeDueMillis = NEVER;
-    long originDueMillis = NEVER;
+    long roundDueMillis = NEVER;
+    long originDueMillis;
     int roundCount;
     int attemptCount;
-    int repeatCount;
-    int scanWidth = 1;
 
-    /** The client's {@code failedMillis} when this search started. */
-    long earlierFailedMillis;
+    /** When the first authentic answer arrived, while its acceptance lasts. More requests would not shorten that. */
+    long acceptingMillis = NEVER;
 
     boolean hasVerifiedAnswer;
 
-    /** A node was busy or closed the connection, so more connections may be what the network lacks capacity for. */
-    boolean suspectsOverload;
+    /** The {@link #roundCount} at which a node was last busy or closed the connection, or 0. */
+    int refusedRound;
 
-    boolean hasPostponedOrigin;
-    boolean hasAskedOrigin;
-    boolean hasLimitedDownloads;
+    /** The only download that continues on a link that several have congested. */
+    @Nullable
+    Attempt exclusiveAttempt;
 
-    /** A timer was over {@code maxDelayMillis} late, as beside thousands of refused searches, so retries were skipped. */
-    boolean hasDelayedTimer;
+    boolean hasReportedStall;
 
-    boolean hasStartedFinalRound;
-    boolean hasStartedRecoveryRound;
+    /** The node that an exhausted lookup has asked once more. */
+    @Nullable
+    NodeAddress finalNode;
 
-    /** The region of the first node that failed a lookup. Of a time search: that answered a lookup or refused a proof. */
+    /** The attempts that the first authentic answer cancelled before they were late. */
+    final List<Attempt> losers = new ArrayList<>();
+
+    /** The region of the first node that responded in any way. It is near and reachable. */
     @Nullable
     String responderRegion;
 
-    /** Of a time search: when an answer began to wait for it. */
-    long awaitedMillis = NEVER;
+    /** Of a time search: whether an answer waits for it. */
+    boolean isAwaited;
 
     boolean hasReportedNoSigner;
 
@@ -88,20 +104,27 @@ final class Search {
         this.startMillis = startMillis;
     }
 
-    boolean isPaused() {
-        return pausedMillis != NEVER;
+    /** Excludes {@code durationMillis} from the search's age and from its attempts' timeouts. */
+    void excludeTime(long durationMillis) {
+        startMillis += durationMillis;
+        attemptsByUrl.values().forEach(attempt -> attempt.deadlineMillis += durationMillis);
     }
 
-    boolean isAwaited() {
-        return awaitedMillis != NEVER;
-    }
-
-    void resumeSearch(long nowMillis) {
-        if (isPaused()) {
-            startMillis += nowMillis - pausedMillis;
-            originDueMillis += nowMillis - pausedMillis;
-            pausedMillis = NEVER;
+    void endAcceptance(long nowMillis) {
+        if (acceptingMillis != NEVER) {
+            startMillis = Math.min(startMillis + nowMillis - acceptingMillis, nowMillis);
+            acceptingMillis = NEVER;
         }
+    }
+
+    void recordResponder(NodeAddress node) {
+        if (responderRegion == null) {
+            responderRegion = node.region();
+        }
+    }
+
+    boolean hasExclusiveAttempt() {
+        return exclusiveAttempt != null && attemptsByUrl.containsValue(exclusiveAttempt);
     }
 
     boolean isPending(NodeAddress node) {
@@ -115,12 +138,5 @@ final class Search {
     int countFailures(NodeAddress node) {
         FailedNode failed = failuresByUrl.get(node.url());
         return failed == null ? 0 : failed.failureCount();
-    }
-
-    /** A node that is busy or behind is not a candidate, because its repeats have a limit of their own. */
-    boolean isCandidate(NodeAddress node, long nowMillis) {
-        FailedNode failed = failuresByUrl.get(node.url());
-        return !isPending(node)
-                && (failed == null || (!failed.failure().isTemporary() && failed.retryMillis() <= nowMillis));
     }
 }

@@ -1,8 +1,5 @@
 package com.finchpost.client.policy;
 
-import java.util.ArrayList;
-import java.util.List;
-
 /** The Lehmer generator MINSTD. Its products are below 2^53, so JavaScript computes the same numbers. */
 final class SeededRandom {
     private static final long MODULUS = Integer.MAX_VALUE;
@@ -18,14 +15,5 @@ final class SeededRandom {
     long drawInteger(long bound) {
         state = state * MULTIPLIER % MODULUS;
         return (long) ((double) state / MODULUS * (double) bound);
-    }
-
-    /** Returns at most {@code maxCount} of {@code values}, in their order. */
-    <T> List<T> drawSample(List<T> values, int maxCount) {
-        List<T> sample = new ArrayList<>(values);
-        while (sample.size() > maxCount) {
-            sample.remove((int) drawInteger(sample.size()));
-        }
-        return sample;
     }
 }

@@ -1,9 +1,13 @@
 package com.finchpost.client.policy;
 
+import com.finchpost.client.policy.Failure.Kind;
 import com.finchpost.client.policy.PolicyAction.FailSearch;
+import com.finchpost.client.policy.PolicyAction.ReportStalled;
 import com.finchpost.client.policy.PolicyAction.SetTimer;
 import com.finchpost.client.policy.PolicyAction.StartAttempt;
+import com.finchpost.client.policy.PolicyAction.TimeOutAttempt;
 import com.finchpost.client.policy.PolicyEvent.Accepted;
+import com.finchpost.client.policy.PolicyEvent.AttemptEvent;
 import com.finchpost.client.policy.PolicyEvent.Cancelled;
 import com.finchpost.client.policy.PolicyEvent.Connected;
 import com.finchpost.client.policy.PolicyEvent.Failed;
@@ -11,8 +15,8 @@ import com.finchpost.client.policy.PolicyEvent.LookupStarted;
 import com.finchpost.client.policy.PolicyEvent.Overtaken;
 import com.finchpost.client.policy.PolicyEvent.ProbeAnswered;
 import com.finchpost.client.policy.PolicyEvent.ProbeFailed;
+import com.finchpost.client.policy.PolicyEvent.Progressed;
 import com.finchpost.client.policy.PolicyEvent.ProofAwaited;
-import com.finchpost.client.policy.PolicyEvent.ResponseStarted;
 import com.finchpost.client.policy.PolicyEvent.SearchEvent;
 import com.finchpost.client.policy.PolicyEvent.TimeSearchStarted;
 import com.finchpost.client.policy.PolicyEvent.TimerFired;
@@ -20,7 +24,10 @@ import com.finchpost.client.policy.PolicyEvent.Verified;
 import com.finchpost.client.policy.Search.Attempt;
 import com.finchpost.client.policy.Search.FailedNode;
 import com.finchpost.protocol.directory.NodeAddress;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -29,68 +36,93 @@ public final class SelectionPolicy {
     /** One failure may be a lost packet or a shed connection. */
     private static final int PASS_COUNT = 2;
 
+    /** From this multiple of {@code loadedQueueMillis}, a node is about to refuse, so the next lookups go to another. */
+    private static final int OVERFLOW_FACTOR = 4;
+
+    private static final long MAX_STORED_STALL_MILLIS = 3_600_000;
+
     private final PolicyContext context;
     private final PolicyParameters parameters;
     private final LatencyEstimator latency;
-    private final MirrorSelector selector;
-    private final ScanSchedule scan;
-    private final HedgeSchedule hedges;
-    private final CongestionControl congestion;
+    private final HealthTable table;
     private final OriginSchedule origins;
+    private final LookupSchedule lookups;
     private final TimeSchedule time;
     private final ProbeSchedule probes;
-    private long failedMillis;
+    private final Map<Integer, Search> searchesById = new HashMap<>();
+    private final List<Search> timeSearches = new ArrayList<>();
 
-    /** Creates a policy. All times are milliseconds on one clock that does not run backwards. */
+    /** When the client last moved to another region. */
+    private long movedMillis;
+
+    /**
+     * Creates a policy. All times are milliseconds on one clock that does not run backwards.
+     *
+     * @param regionPrior a guess of the nearest region, which {@code state} and measurements override
+     */
     public SelectionPolicy(
             PolicyParameters parameters,
             NodeDirectory directory,
             @Nullable String configuredRegion,
+            @Nullable String regionPrior,
             @Nullable PolicyState state,
             int seed,
             long nowMillis) {
         this.parameters = parameters;
-        context = new PolicyContext(parameters, directory, configuredRegion, seed, nowMillis);
-        latency = context.latency;
-        selector = new MirrorSelector(context);
-        scan = new ScanSchedule(context, selector);
-        hedges = new HedgeSchedule(context, selector, scan);
-        congestion = new CongestionControl(context, scan);
+        latency = new LatencyEstimator(parameters, configuredRegion, regionPrior);
+        context = new PolicyContext(parameters, directory, latency, seed, nowMillis);
+        table = context.table;
         origins = new OriginSchedule(context);
-        time = new TimeSchedule(context, selector, origins);
-        probes = new ProbeSchedule(context, selector);
+        lookups = new LookupSchedule(context, origins);
+        time = new TimeSchedule(context);
+        probes = new ProbeSchedule(context);
         if (state != null) {
             importState(state);
         }
     }
 
     public List<PolicyAction> handleEvent(PolicyEvent event, long nowMillis) {
-        context.nowMillis = Math.max(context.nowMillis, nowMillis);
-        context.budget.advanceTime(context.nowMillis);
+        long elapsedMillis = Math.max(0, nowMillis - context.nowMillis);
+        context.nowMillis += elapsedMillis;
+        // A longer gap between the events of pending lookups is a pause of the client.
+        context.stallMillis += context.lookupCount > 0 ? Math.min(elapsedMillis, parameters.maxDelayMillis()) : 0;
+        context.budget.advanceTime();
         switch (event) {
-            case LookupStarted(int searchId) -> startLookup(searchId);
-            case TimeSearchStarted(int searchId) -> startTimeSearch(searchId);
+            case LookupStarted(int searchId) -> {
+                Search search = addSearch(searchId, true);
+                search.roundDueMillis = context.nowMillis;
+                advanceSearch(search);
+            }
+            case TimeSearchStarted(int searchId) -> {
+                Search search = addSearch(searchId, false);
+                context.pendingCountsByNode.keySet().forEach(node -> time.followLookup(search, node));
+            }
             case SearchEvent searchEvent -> {
-                Search search = context.searchesById.get(searchEvent.searchId());
+                Search search = searchesById.get(searchEvent.searchId());
                 if (search != null) {
                     handleSearchEvent(search, searchEvent);
                 }
             }
             case ProbeAnswered(NodeAddress node, long roundTripMillis, long rootAgeMillis) -> {
-                context.budget.recordConnectionEnd(node, context.nowMillis);
-                probes.recordAnswer(node, roundTripMillis, rootAgeMillis);
+                String region = latency.currentRegion;
+                table.recordConnection(node, true);
+                if (probes.recordAnswer(node, roundTripMillis, rootAgeMillis)
+                        && !node.region().equals(region)) {
+                    movedMillis = context.nowMillis;
+                    probes.restartProbes();
+                }
             }
             case ProbeFailed(NodeAddress node, Failure failure) -> {
-                context.budget.recordConnectionEnd(node, context.nowMillis);
+                table.recordConnection(node, failure.kind() != Kind.UNREACHABLE);
                 if (!context.directory.isOrigin(node)) {
-                    probes.recordFailure(node, failure);
+                    table.recordFailure(node, failure, context.nowMillis);
+                }
+                if (failure.kind() == Kind.BUSY && latency.usesOrigin()) {
+                    context.breaker.recordRefusal(true);
                 }
             }
         }
-        followLookups();
-        if (!(event instanceof TimeSearchStarted)) {
-            endUnneededTimeSearches();
-        }
+        advanceTimeSearches(event);
         List<PolicyAction> actions = List.copyOf(context.actions);
         context.actions.clear();
         return actions;
@@ -105,101 +137,104 @@ public final class SelectionPolicy {
         return latency.homeRegion;
     }
 
+    public List<String> getPreferredUrls() {
+        return List.copyOf(table.preferredUrls);
+    }
+
     public PolicyState exportState() {
         return new PolicyState(
-                List.copyOf(context.preferredUrls),
-                context.connections.exportExpiries(context.nowMillis),
-                context.penalties.exportExpiries(context.nowMillis),
+                getPreferredUrls(),
+                table.exportConnections(),
+                table.exportPenalties(),
                 latency.homeRegion,
                 latency.homeRoundTripMillis,
                 latency.currentRegion,
                 List.copyOf(latency.samplesMillis),
-                selector.scanIndex,
-                failedMillis,
+                table.scanIndex,
+                context.stallMillis,
                 List.copyOf(probes.probedRegions),
                 probes.intervalMillis,
                 probes.dueMillis);
     }
 
-    /** The upper bounds apply if the clock has been set back since the export. */
     private void importState(PolicyState state) {
-        long nowMillis = context.nowMillis;
-        state.preferredUrls().stream().limit(parameters.preferredCount()).forEach(context.preferredUrls::add);
-        context.connections.importExpiries(state.connections(), nowMillis + parameters.keepAliveMillis());
-        context.penalties.importExpiries(state.penalties(), nowMillis + parameters.demotionMillis());
-        for (NodeAddress origin : context.directory.getOrigins()) {
-            // Unlike a mirror, an origin node is not asked at all during its penalty.
-            if (context.getPenaltyMillis(origin) > parameters.maxDelayMillis()) {
-                context.penalties.removeExpiry(origin.url());
-            }
-        }
-        if (!latency.isHomeConfigured) {
+        table.importState(state);
+        if (!latency.isHomeConfigured && state.homeRegion() != null) {
             latency.homeRegion = state.homeRegion();
             latency.homeRoundTripMillis = state.homeRoundTripMillis();
         }
         latency.currentRegion = state.currentRegion();
         state.samplesMillis().stream()
-                .limit(parameters.sampleCount())
-                .forEach(sample ->
-                        latency.samplesMillis.add(Math.clamp(sample, 0, (long) parameters.repeatTimeoutMillis())));
-        selector.scanIndex = Math.max(0, state.scanIndex());
-        failedMillis = Math.clamp(state.failedMillis(), 0, parameters.scanDelayMillis());
-        probes.intervalMillis = Math.max(state.probeIntervalMillis(), parameters.probeIntervalMillis());
-        probes.dueMillis = Math.min(state.probeDueMillis(), nowMillis + parameters.maxProbeIntervalMillis());
+                .limit(LatencyEstimator.SAMPLE_COUNT)
+                .forEach(
+                        sample -> latency.samplesMillis.add((long) Math.clamp(sample, 0, parameters.maxDelayMillis())));
+        context.stallMillis = Math.clamp(state.failedMillis(), 0, MAX_STORED_STALL_MILLIS);
+        probes.intervalMillis = Math.clamp(
+                state.probeIntervalMillis(), ProbeSchedule.MIN_INTERVAL_MILLIS, ProbeSchedule.MAX_INTERVAL_MILLIS);
+        probes.dueMillis = Math.min(state.probeDueMillis(), context.nowMillis + probes.intervalMillis);
         probes.probedRegions.addAll(state.probedRegions());
     }
 
-    private void startLookup(int searchId) {
-        Search search = new Search(searchId, true, context.nowMillis);
-        context.addSearch(search);
-        search.earlierFailedMillis = failedMillis;
-        search.hedgeDueMillis = context.nowMillis;
-        search.originDueMillis = context.nowMillis + origins.computeDelayMillis();
-        advanceSearch(search);
-    }
-
-    private void startTimeSearch(int searchId) {
-        Search search = new Search(searchId, false, context.nowMillis);
-        context.addSearch(search);
-        context.listLookupNodes().forEach(node -> time.followLookup(search, node));
+    private Search addSearch(int searchId, boolean isLookup) {
+        var search = new Search(searchId, isLookup, context.nowMillis);
+        searchesById.put(searchId, search);
+        if (isLookup) {
+            context.lookupCount++;
+        } else {
+            timeSearches.add(search);
+        }
+        return search;
     }
 
     private void handleSearchEvent(Search search, SearchEvent event) {
-        search.hasDelayedTimer |= context.nowMillis - parameters.maxDelayMillis() > search.timerMillis;
+        // The client did not run while its timer was overdue, so that time is no evidence against any node.
+        if (context.nowMillis > search.timerMillis) {
+            search.excludeTime(context.nowMillis - search.timerMillis);
+            search.timerMillis = context.nowMillis;
+        }
         switch (event) {
             case TimerFired _ -> search.timerMillis = Search.NEVER;
-            case Connected(int _, NodeAddress node) -> {
-                recordConnection(search, node);
-                return;
-            }
-            case ResponseStarted(int _, NodeAddress node) -> {
-                search.connectedUrls.add(node.url());
-                congestion.recordResponseStart(search, node);
-                return;
-            }
-            case Verified(int _, NodeAddress node) -> recordVerified(search, node);
-            case Accepted(int _, NodeAddress node, long rootAgeMillis) -> {
-                Attempt winner = search.attemptsByUrl.remove(node.url());
-                endSearch(search);
-                if (winner != null && search.isLookup) {
-                    recordWinner(search, winner, rootAgeMillis);
-                }
-                return;
-            }
-            case Overtaken(int _, NodeAddress node) -> {
-                if (removeAttempt(search, node)) {
-                    context.startAttempt(search, node);
-                    search.hedgeDueMillis = context.nowMillis + latency.getWarmDelayMillis();
-                }
-            }
-            case Failed(int _, NodeAddress node, Failure failure) -> handleFailure(search, node, failure);
             case ProofAwaited(int _, NodeAddress node) -> time.recordWaitingAnswer(search, node);
-            case Cancelled _ -> {
-                abandonSearch(search);
-                return;
+            case Cancelled _ -> endSearch(search);
+            case AttemptEvent attemptEvent -> {
+                Attempt attempt = search.attemptsByUrl.get(attemptEvent.node().url());
+                if (attempt != null) {
+                    handleAttemptEvent(search, attempt, attemptEvent);
+                }
+                if (event instanceof Accepted) {
+                    endSearch(search);
+                }
             }
         }
-        advanceSearch(search);
+        if (searchesById.containsKey(search.id)) {
+            advanceSearch(search);
+        }
+    }
+
+    private void handleAttemptEvent(Search search, Attempt attempt, AttemptEvent event) {
+        switch (event) {
+            case Connected _ -> recordConnection(search, attempt);
+            case Progressed _ -> {
+                recordProgress(attempt);
+                if (context.nowMillis - attempt.startMillis >= 2L * parameters.roundMillis()) {
+                    tryMakeExclusive(search, attempt);
+                }
+            }
+            case Verified verified -> recordVerified(search, attempt, verified.queueMillis());
+            case Accepted accepted -> {
+                context.removeAttempt(search, attempt);
+                if (search.isLookup) {
+                    recordWinner(search, attempt, accepted.rootAgeMillis());
+                }
+            }
+            case Overtaken _ -> {
+                context.removeAttempt(search, attempt);
+                search.endAcceptance(context.nowMillis);
+                context.startAttempt(search, attempt.node);
+                search.roundDueMillis = context.nowMillis + latency.getWarmDelayMillis();
+            }
+            case Failed failed -> recordFailure(search, attempt, failed.failure(), false);
+        }
     }
 
     /** Starts what is due, and sets the timer. */
@@ -216,278 +251,281 @@ public final class SelectionPolicy {
     /** Returns when the lookup must be advanced again. */
     private long advanceLookup(Search search) {
         long nowMillis = context.nowMillis;
-        if (search.isPaused()) {
+        if (search.acceptingMillis != Search.NEVER) {
             // An answer that still waits after the time search needs a proof that its node may be withholding.
-            long resumeMillis =
-                    Math.max(search.pausedMillis + parameters.timeSearchMillis(), time.computeWaitEndMillis())
-                            + parameters.minHedgeMillis();
+            long resumeMillis = search.acceptingMillis + 2L * parameters.roundMillis() + parameters.minHedgeMillis();
             if (nowMillis < resumeMillis) {
                 return resumeMillis;
             }
-            search.resumeSearch(nowMillis);
-        }
-        congestion.expireExclusiveAttempt();
-        if (congestion.hasExclusiveAttempt() && search.attemptCount > 0) {
-            return nowMillis + parameters.laterHedgeMillis();
-        }
-        if (isExhausted(search)) {
-            if (hedges.advanceRecoveryRound(search) || advanceFinalRound(search)) {
-                return nowMillis + parameters.maxDelayMillis();
+            if (timeSearches.stream().anyMatch(other -> other.isAwaited && !other.hasReportedNoSigner)) {
+                return nowMillis + parameters.roundMillis();
             }
-            failSearch(search);
-            return Search.NEVER;
+            search.endAcceptance(nowMillis);
         }
-        if (nowMillis >= search.originDueMillis) {
-            origins.askOrigin(search);
+        timeOutAttempts(search);
+        if (nowMillis >= search.roundDueMillis) {
+            if (!isExhausted(search)) {
+                lookups.startRound(search);
+            } else if (!lookups.advanceFinalAttempt(search)) {
+                failSearch(search);
+                return Search.NEVER;
+            }
         }
-        if (nowMillis >= search.hedgeDueMillis) {
-            hedges.startRound(search);
+        if (!search.hasReportedStall && isStalled(search)) {
+            search.hasReportedStall = true;
+            context.actions.add(new ReportStalled(search.id));
         }
-        return Math.min(search.hedgeDueMillis, search.originDueMillis);
+        return search.attemptsByUrl.values().stream()
+                .filter(attempt -> !attempt.isVerified())
+                .mapToLong(attempt -> attempt.deadlineMillis)
+                .reduce(search.roundDueMillis, Math::min);
     }
 
-    /** Repeats a delayed lookup's refused attempts once, because the refusals may be outdated. Returns whether any is pending. */
-    private boolean advanceFinalRound(Search search) {
-        boolean wasRefused = search.failuresByUrl.values().stream()
-                .anyMatch(failed -> failed.failure().isTemporary());
-        if (search.hasDelayedTimer && wasRefused && !search.hasStartedFinalRound) {
-            search.hasStartedFinalRound = true;
-            hedges.startFinalRound(search);
-            origins.askOrigin(search);
+    /** Downloads that share a slow link can all be late although each would be quick alone, so one continues alone. */
+    private boolean tryMakeExclusive(Search search, Attempt attempt) {
+        if (parameters.preflightThreshold() > 0
+                || search.exclusiveAttempt != null
+                || !attempt.isResponding
+                || !lookups.isCongested(search)) {
+            return false;
         }
-        return search.hasStartedFinalRound && !search.attemptsByUrl.isEmpty();
+        search.exclusiveAttempt = attempt;
+        recordProgress(attempt);
+        context.cancelAttempts(search, other -> !other.equals(attempt) && !other.isVerified());
+        return true;
     }
 
-    private void recordConnection(Search search, NodeAddress node) {
-        Attempt attempt = search.attemptsByUrl.get(node.url());
-        if (attempt == null) {
-            return;
+    private void timeOutAttempts(Search search) {
+        for (Attempt attempt : List.copyOf(search.attemptsByUrl.values())) {
+            if (attempt.isVerified() || context.nowMillis < attempt.deadlineMillis) {
+                continue;
+            }
+            if (tryMakeExclusive(search, attempt)) {
+                return;
+            }
+            context.actions.add(new TimeOutAttempt(search.id, attempt.node, attempt.timeoutMillis));
+            recordFailure(search, attempt, Failure.of(Kind.UNREACHABLE), true);
         }
-        // An attempt that has joined a handshake in progress would understate the round trip.
-        if (!context.directory.isOrigin(node) && !search.joinedUrls.contains(node.url())) {
-            hedges.recordConnection(search, node);
-            latency.recordConnectTime(node.region(), context.nowMillis - attempt.startMillis());
+    }
+
+    private boolean isStalled(Search search) {
+        return search.attemptsByUrl.values().stream().noneMatch(attempt -> table.isConnected(attempt.node))
+                && search.failuresByUrl.values().stream()
+                        .anyMatch(failed -> failed.failure().isTemporary());
+    }
+
+    private void recordProgress(Attempt attempt) {
+        attempt.isResponding = true;
+        attempt.deadlineMillis = Math.max(attempt.deadlineMillis, context.nowMillis + attempt.timeoutMillis);
+    }
+
+    private void recordConnection(Search search, Attempt attempt) {
+        boolean wasCongested = lookups.isCongested(search);
+        recordProgress(attempt);
+        if (attempt.opensConnection) {
+            attempt.connectMillis = context.nowMillis - attempt.startMillis;
         }
-        search.connectedUrls.add(node.url());
-        congestion.limitDownloads(search, node);
+        if (latency.getSearchRegion() == null && search.responderRegion == null) {
+            // The first connection of a race shows the nearest region, so the others are spared their downloads.
+            search.recordResponder(attempt.node);
+            context.cancelAttempts(search, other -> !other.node.region().equals(attempt.node.region()));
+        } else if (attempt.wasConnected && search.roundCount == LookupSchedule.HEDGE_ROUND) {
+            // The connection had closed unnoticed, so the response is not late yet.
+            search.roundDueMillis = attempt.startMillis + latency.getColdDelayMillis();
+        } else if (!wasCongested && lookups.isCongested(search)) {
+            // A browser cannot stop a download, but it can keep a preflight from starting one.
+            context.cancelAttempts(search, other -> other.hasPreflight && !other.isResponding);
+        }
     }
 
     /**
-     * Only the first authentic answer cancels the other attempts and pauses the search. If each did, mirrors that quickly return an expired root
-     * would keep a slower honest one from ever finishing.
+     * Only the first authentic answer cancels the other attempts. If each did, mirrors that quickly return an expired root would
+     * keep a slower honest one from ever finishing.
      */
-    private void recordVerified(Search search, NodeAddress node) {
-        Attempt attempt = search.attemptsByUrl.get(node.url());
-        if (attempt == null) {
+    private void recordVerified(Search search, Attempt attempt, long queueMillis) {
+        table.recordConnection(attempt.node, true);
+        attempt.verifiedMillis = context.nowMillis;
+        attempt.queueMillis = queueMillis;
+        if (search.hasVerifiedAnswer) {
             return;
         }
-        context.recordResponse(node, true);
-        long nowMillis = context.nowMillis;
-        // Winners alone would understate an overload, in which the client must hedge less.
-        long startMillis = search.attemptsByUrl.values().stream()
-                .filter(other -> other.wasConnected() && other.node().region().equals(node.region()))
-                .mapToLong(Attempt::startMillis)
-                .min()
-                .orElse(Search.NEVER);
-        search.attemptsByUrl.put(
-                node.url(),
-                startMillis < attempt.startMillis()
-                        ? new Attempt(node, startMillis, true, nowMillis)
-                        : new Attempt(node, attempt.startMillis(), attempt.wasConnected(), nowMillis));
-        if (!search.hasVerifiedAnswer) {
-            search.hasVerifiedAnswer = true;
-            search.pausedMillis = nowMillis;
-            if (context.directory.isOrigin(node)) {
-                penalizePendingMirrors(search);
-            }
-            scan.requeueRecentAttempts(search);
-            context.cancelAttempts(search, other -> !other.isVerified());
-        }
-    }
-
-    /** Directs the first probes to other mirrors than those that were slower than the origin. */
-    private void penalizePendingMirrors(Search search) {
-        for (Attempt attempt : search.attemptsByUrl.values()) {
-            if (!context.directory.isOrigin(attempt.node())
-                    && !search.connectedUrls.contains(attempt.node().url())) {
-                context.extendPenalty(attempt.node(), parameters.originPreferenceMillis());
+        search.hasVerifiedAnswer = true;
+        search.acceptingMillis = context.nowMillis;
+        for (Attempt other : search.attemptsByUrl.values()) {
+            // A silent node is always cancelled before its timeout, so this is how the table learns of it.
+            if (attempt.startMillis - other.startMillis >= latency.getColdDelayMillis()) {
+                table.extendPenalty(other.node, parameters.busySearchMillis());
+            } else if (!other.equals(attempt)) {
+                search.losers.add(other);
             }
         }
+        context.cancelAttempts(search, other -> !other.isVerified());
     }
 
     private void recordWinner(Search search, Attempt winner, long rootAgeMillis) {
-        NodeAddress node = winner.node();
-        long responseMillis = Math.min(winner.verifiedMillis(), context.nowMillis) - winner.startMillis();
-        int requestCount = search.preflightUrls.contains(node.url()) ? 2 : 1;
-        long sampleMillis =
-                responseMillis / (winner.wasConnected() ? 1 : LatencyEstimator.HANDSHAKE_ROUND_TRIPS + requestCount);
-        String region = context.directory.isOrigin(node) ? LatencyEstimator.ORIGIN_REGION : node.region();
-        boolean hasChangedRegion = !region.equals(latency.currentRegion);
-        if (context.directory.isOrigin(node)) {
-            origins.recordAnswer();
-        } else {
-            context.preferMirror(node);
-        }
-        latency.addSample(region, sampleMillis);
+        NodeAddress node = winner.node;
+        boolean isNearlyFull = winner.queueMillis >= (long) OVERFLOW_FACTOR * parameters.loadedQueueMillis();
+        context.stallMillis = 0;
+        lookups.scannedCount = 0;
         context.budget.refillTokens(1);
-        failedMillis = 0;
-        scan.recordAnswer();
-        congestion.recordAnswer(search);
-        probes.startDueProbes(rootAgeMillis, hasChangedRegion, search.suspectsOverload);
-    }
-
-    private void handleFailure(Search search, NodeAddress node, Failure failure) {
-        Attempt attempt = search.attemptsByUrl.get(node.url());
-        if (attempt == null) {
+        // The queue time is unsigned, so it may delay a hedge only by two rounds.
+        latency.queueMillis = Math.min(winner.queueMillis, parameters.roundMillis() / 2);
+        if (!context.directory.isOrigin(node)) {
+            context.breaker.recordAnswer(
+                    isNearlyFull, search.refusedRound > 0 && winner.startMillis <= search.startMillis);
+        }
+        String region = context.directory.isOrigin(node) ? LatencyEstimator.ORIGIN_REGION : node.region();
+        boolean hasMoved = !region.equals(latency.currentRegion);
+        if (hasMoved
+                && winner.startMillis < movedMillis
+                && !region.equals(latency.homeRegion)
+                && !latency.usesOrigin()) {
+            // An answer that was requested before the client moved must not undo that.
+            table.recordAnswer(node, Integer.MAX_VALUE);
             return;
         }
-        boolean isUnreachable = failure.kind() == Failure.Kind.UNREACHABLE;
-        // The margin allows for a timer that fires early.
-        boolean hasTimedOut = isUnreachable
-                && context.nowMillis - attempt.startMillis() + parameters.hedgeMarginMillis()
-                        >= parameters.attemptTimeoutMillis();
-        boolean suspectsCongestion = hasTimedOut && congestion.suspectsCongestion(search, node);
-        removeAttempt(search, node);
-        recordFailure(search, node, failure);
-        if (isUnreachable && attempt.startMillis() >= context.winMillisByUrl.getOrDefault(node.url(), Search.NEVER)) {
-            context.winMillisByUrl.remove(node.url());
+        if (hasMoved || (!context.directory.isMirror(node) && table.preferredUrls.indexOf(node.url()) != 0)) {
+            movedMillis = context.nowMillis;
+            probes.restartProbes();
         }
-        // A node can refuse one query, such as for a shard without a holder, and answer another.
-        boolean mayDependOnQuery =
-                failure.isTemporary() || (isUnreachable && !hasTimedOut && search.connectedUrls.contains(node.url()));
-        if (search.isLookup && !mayDependOnQuery && hasFinallyFailed(search, node)) {
-            context.lookups.forEach(other -> other.sharedFailureUrls.add(node.url()));
+        if (hasMoved) {
+            // Mirrors that close connections may be shedding them, so the client stays on the origin only if that
+            // continues.
+            context.originPreferenceMillis =
+                    context.nowMillis + (search.refusedRound > 0 ? parameters.overloadMillis() : 0);
         }
-        if (suspectsCongestion) {
-            congestion.startExclusiveAttempt(search, node);
+        table.recordAnswer(node, 0);
+        if (isNearlyFull) {
+            table.extendPenalty(node, 2L * parameters.roundMillis());
+            context.breaker.recordOverload();
         }
+        long responseMillis = Math.min(winner.verifiedMillis, context.nowMillis) - winner.startMillis;
+        int roundTripCount =
+                winner.wasConnected ? 1 : LatencyEstimator.HANDSHAKE_ROUND_TRIPS + (winner.hasPreflight ? 2 : 1);
+        // A queue must not look like distance. It delays no TCP handshake, and the reported time is at least half of
+        // it.
+        long sampleMillis = Math.min(responseMillis / roundTripCount, winner.connectMillis);
+        sampleMillis =
+                Math.max(sampleMillis - 2 * winner.queueMillis, Math.min(sampleMillis, latency.getRoundTripMillis()));
+        latency.addSample(region, Math.min(sampleMillis, parameters.maxDelayMillis()));
+        List<Attempt> losers = search.losers.stream()
+                .filter(loser -> loser.node.region().equals(region)
+                        && context.directory.isMirror(loser.node)
+                        && table.isHealthy(loser.node))
+                .toList();
+        losers.stream()
+                .filter(loser -> loser.isResponding)
+                .forEach(loser -> table.preferNode(loser.node, Integer.MAX_VALUE));
+        probes.startDueProbes(
+                node, rootAgeMillis, losers.stream().map(loser -> loser.node).toList());
     }
 
-    private void recordFailure(Search search, NodeAddress node, Failure failure) {
-        long nowMillis = context.nowMillis;
-        long backoffMillis = Math.max(
-                Math.min(
-                        latency.getWarmDelayMillis() + (nowMillis - search.startMillis) / parameters.backoffDivisor(),
-                        parameters.maxDelayMillis()),
-                Math.min(failure.retryAfterMillis(), parameters.penaltyMillis()));
-        search.failuresByUrl.put(
-                node.url(),
-                new FailedNode(node, failure, search.countFailures(node) + 1, nowMillis + backoffMillis, nowMillis));
-        boolean isUnreachable = failure.kind() == Failure.Kind.UNREACHABLE;
-        context.recordResponse(node, !isUnreachable);
-        if (context.directory.isOrigin(node)) {
-            // An origin node that cannot sign the time still serves lookups.
-            if (search.isLookup || isUnreachable) {
-                origins.recordFailure(node, failure, backoffMillis);
-            }
-        } else if (search.isLookup || failure.kind() == Failure.Kind.FORGED) {
-            context.penalizeMirror(node, failure);
-        }
+    private void recordFailure(Search search, Attempt attempt, Failure failure, boolean hasTimedOut) {
+        context.recordFailure(search, attempt, failure);
+        boolean isBusy = failure.kind() == Kind.BUSY;
         if (!search.isLookup) {
-            if (failure.kind() == Failure.Kind.BUSY) {
-                time.recordResponder(search, node);
+            if (isBusy) {
+                search.recordResponder(attempt.node);
             }
             return;
         }
-        if (search.responderRegion == null) {
-            search.responderRegion = node.region();
+        if (attempt.isVerified()) {
+            search.endAcceptance(context.nowMillis);
         }
-        boolean wasShed =
-                isUnreachable ? search.connectedUrls.contains(node.url()) : failure.kind() == Failure.Kind.BUSY;
-        if (wasShed && !search.hasPostponedOrigin && !context.directory.isOrigin(node)) {
-            // Rounds are narrow from now on, so mirrors with spare capacity take longer to find.
-            search.hasPostponedOrigin = true;
-            search.originDueMillis += parameters.laterHedgeMillis();
-        }
-        if (isUnreachable || failure.kind() == Failure.Kind.BUSY) {
-            search.suspectsOverload = true;
-            origins.postponeAfterRefusal(search);
-        }
-        if (search.attemptsByUrl.isEmpty()) {
-            search.hedgeDueMillis = nowMillis;
-            if (context.directory.getMirrors().stream().noneMatch(search::isUntried)) {
-                search.originDueMillis = nowMillis;
+        if (context.directory.isOrigin(attempt.node)) {
+            if (isBusy) {
+                origins.recordBusyOrigin();
+            }
+        } else if (!hasTimedOut) {
+            search.recordResponder(attempt.node);
+            if (latency.homeRegion == null) {
+                // The first to respond serves as a prior, so that the race is not repeated.
+                latency.homeRegion = search.responderRegion;
+            }
+            // The attempts of one round meet the same overload, so they count once.
+            if ((isBusy || failure.kind() == Kind.UNREACHABLE) && search.refusedRound < search.roundCount) {
+                search.refusedRound = search.roundCount;
+                if (attempt.connectMillis != Search.NEVER) {
+                    // A node that accepts a connection and then closes it is shedding load.
+                    context.breaker.recordOverload();
+                }
+                context.breaker.recordRefusal(isBusy);
             }
         }
-    }
-
-    /** Returns whether the attempt was pending. */
-    private boolean removeAttempt(Search search, NodeAddress node) {
-        boolean wasPending = search.attemptsByUrl.remove(node.url()) != null;
-        if (wasPending) {
-            search.resumeSearch(context.nowMillis);
+        // An attempt that was already late when this one started is not worth waiting for.
+        if (search.attemptsByUrl.values().stream()
+                        .allMatch(other -> other.startMillis + parameters.roundMillis() <= attempt.startMillis)
+                && (search.roundCount <= LookupSchedule.FAILOVER_ROUND
+                        || search.finalNode != null
+                        || !lookups.isScanning(search))) {
+            search.roundDueMillis = context.nowMillis;
         }
-        return wasPending;
     }
 
     /** Returns whether a lookup has lasted as long as its failures warrant, and no node remains to be asked. */
     private boolean isExhausted(Search search) {
-        long elapsedMillis = context.nowMillis - search.startMillis;
-        if (elapsedMillis < Math.min(parameters.attemptTimeoutMillis(), parameters.unreachableSearchMillis())
-                || search.attemptsByUrl.values().stream()
-                        .anyMatch(attempt -> attempt.isVerified() && !hasFinallyFailed(search, attempt.node()))) {
+        long ageMillis = context.nowMillis - search.startMillis;
+        if (ageMillis < Math.min(parameters.attemptTimeoutMillis(), parameters.unreachableSearchMillis())) {
             return false;
         }
         for (FailedNode failed : search.failuresByUrl.values()) {
-            if ((failed.failure().isTemporary()
-                            && Math.max(elapsedMillis, failed.retryMillis() - search.startMillis)
-                                    < parameters.busySearchMillis())
-                    || (failed.failure().kind() == Failure.Kind.UNREACHABLE
-                            && elapsedMillis < parameters.unreachableSearchMillis())) {
+            long retryMillis = table.getHealth(failed.node()).eligibleMillis - search.startMillis;
+            if (failed.failure().isTemporary()
+                    ? Math.max(ageMillis, failed.failure().retryAfterMillis() > 0 ? retryMillis : 0)
+                            < parameters.busySearchMillis()
+                    : failed.failure().kind() == Kind.UNREACHABLE && ageMillis < parameters.unreachableSearchMillis()) {
                 return false;
             }
         }
-        return Stream.concat(context.directory.getOrigins().stream(), context.directory.getMirrors().stream())
-                .allMatch(node -> hasFinallyFailed(search, node) || search.sharedFailureUrls.contains(node.url()));
+        NodeDirectory directory = context.directory;
+        return Stream.of(directory.getOrigins(), directory.getShields(), directory.getMirrors())
+                .allMatch(nodes -> nodes.stream().allMatch(node -> hasFinallyFailed(search, node)));
     }
 
-    private static boolean hasFinallyFailed(Search search, NodeAddress node) {
+    /** The failures of concurrent lookups count too, except refusals, which may depend on the query. */
+    private boolean hasFinallyFailed(Search search, NodeAddress node) {
         FailedNode failed = search.failuresByUrl.get(node.url());
-        return failed != null
-                && (failed.failureCount() >= PASS_COUNT || failed.failure().isTemporary());
+        if (failed != null
+                && (failed.failureCount() >= PASS_COUNT || failed.failure().isTemporary())) {
+            return true;
+        }
+        Attempt attempt = search.attemptsByUrl.get(node.url());
+        NodeHealth health = table.getHealth(node);
+        return (attempt == null || !attempt.isResponding)
+                && health.failureCount >= PASS_COUNT
+                && health.failedMillis >= search.startMillis
+                && health.failureKind != Kind.BUSY
+                && health.failureKind != Kind.BEHIND;
     }
 
     private void failSearch(Search search) {
-        abandonSearch(search);
-        context.actions.add(new FailSearch(search.id));
-    }
-
-    private void abandonSearch(Search search) {
-        scan.recordAbandonedSearch(search);
         endSearch(search);
-        congestion.expireExclusiveAttempt();
-        if (search.isLookup) {
-            long totalMillis =
-                    search.earlierFailedMillis + Math.min(context.nowMillis, search.pausedMillis) - search.startMillis;
-            failedMillis = Math.min(Math.max(failedMillis, totalMillis), parameters.scanDelayMillis());
-        }
+        context.actions.add(new FailSearch(search.id));
     }
 
     private void endSearch(Search search) {
         context.cancelAttempts(search, _ -> true);
-        context.removeSearch(search);
-    }
-
-    /** Lets each time search follow the lookup attempts of the present event. */
-    private void followLookups() {
-        for (PolicyAction action : List.copyOf(context.actions)) {
-            if (action instanceof StartAttempt(int searchId, NodeAddress node, long _, boolean _)) {
-                for (Search search : context.timeSearches) {
-                    if (search.id != searchId) {
-                        time.followLookup(search, node);
-                    }
-                }
-            }
+        searchesById.remove(search.id);
+        if (search.isLookup) {
+            context.lookupCount--;
+        } else {
+            timeSearches.remove(search);
         }
     }
 
-    /** No lookup has had an answer, which shows only that the device may be offline. */
-    private void endUnneededTimeSearches() {
-        if (context.lookups.isEmpty()) {
-            for (Search search : List.copyOf(context.timeSearches)) {
-                if (!search.isAwaited() && search.attemptsByUrl.isEmpty()) {
-                    failSearch(search);
+    /** Lets each time search follow the lookup attempts of the present event, and ends those that have nothing to follow. */
+    private void advanceTimeSearches(PolicyEvent event) {
+        for (Search search : List.copyOf(timeSearches)) {
+            for (PolicyAction action : List.copyOf(context.actions)) {
+                if (action instanceof StartAttempt start && start.searchId() != search.id) {
+                    time.followLookup(search, start.node());
                 }
+            }
+            if (context.lookupCount == 0
+                    && !(event instanceof TimeSearchStarted)
+                    && !search.isAwaited
+                    && search.attemptsByUrl.isEmpty()) {
+                failSearch(search);
             }
         }
     }

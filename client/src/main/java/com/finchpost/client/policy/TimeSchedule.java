@@ -1,101 +1,96 @@
 package com.finchpost.client.policy;
 
 import com.finchpost.client.policy.PolicyAction.ReportNoSigner;
-import com.finchpost.client.policy.Search.Attempt;
 import com.finchpost.client.policy.Search.FailedNode;
 import com.finchpost.protocol.directory.NodeAddress;
 import java.util.List;
 import java.util.stream.Stream;
 
 /**
- * The nodes that a time search asks. It first follows the lookups, on their connections. If those nodes refuse or are
- * late, it widens once, to mirrors of other operators and an origin node, and then to every other origin node. It never
- * cancels an attempt to start another, and asks at most {@code timeMirrorCount + 1} mirrors, because a client cannot tell
- * whether a failed or cancelled request was sent.
+ * The nodes that a time search asks. It first follows the lookups, on their connections. If an answer waits and those nodes
+ * refuse or are late, it asks mirrors of other operators and one signer, and then every other signer. It cancels no attempt, and
+ * asks at most {@code OPERATOR_COUNT + 1} mirrors, because a client cannot tell whether a cancelled request was sent.
  */
 final class TimeSchedule {
+    private static final int OPERATOR_COUNT = 4;
+
+    /** How much later than an answer a relayed proof may be. */
+    private static final long RELAY_MILLIS = 200;
+
     private final PolicyContext context;
     private final PolicyParameters parameters;
-    private final MirrorSelector selector;
-    private final OriginSchedule origins;
 
-    TimeSchedule(PolicyContext context, MirrorSelector selector, OriginSchedule origins) {
+    TimeSchedule(PolicyContext context) {
         this.context = context;
-        this.selector = selector;
-        this.origins = origins;
         parameters = context.parameters;
     }
 
     /** Leaves one attempt for the node that answers. A race of several regions would spend them all on distant mirrors. */
     void followLookup(Search search, NodeAddress node) {
-        long regionCount = listAsked(search).stream()
-                .filter(other -> other.region().equals(node.region()))
-                .count();
         boolean knowsRegion = context.latency.getSearchRegion() != null
                 || context.directory.getRegions().size() == 1;
-        boolean isAllowed = knowsRegion
-                && regionCount < parameters.raceWidth()
-                && search.attemptCount < parameters.timeMirrorCount() - 1;
-        if (isAllowed && search.responderRegion == null && search.isUntried(node)) {
+        if (knowsRegion
+                && search.attemptCount < OPERATOR_COUNT - 1
+                && listAsked(search).stream()
+                                .filter(other -> other.region().equals(node.region()))
+                                .count()
+                        < parameters.raceWidth()
+                && search.responderRegion == null
+                && search.isUntried(node)) {
             context.startAttempt(search, node);
         }
     }
 
     /** An answer from {@code node} waits for the proof. */
     void recordWaitingAnswer(Search search, NodeAddress node) {
-        recordResponder(search, node);
-        if (search.isAwaited()) {
+        if (search.isAwaited) {
             return;
         }
-        search.awaitedMillis = context.nowMillis;
-        if (search.roundCount == 0) {
-            // The device may have been offline until now.
-            search.failuresByUrl.values().removeIf(failed -> failed.failure().kind() == Failure.Kind.UNREACHABLE);
-        }
+        search.isAwaited = true;
+        search.recordResponder(node);
+        // The device may have been offline until now.
+        search.failuresByUrl.values().removeIf(failed -> failed.failure().kind() == Failure.Kind.UNREACHABLE);
         if (search.isUntried(node)) {
             context.startAttempt(search, node);
         }
-        search.hedgeDueMillis = context.nowMillis
-                + Math.min(
-                        context.latency.getWarmDelayMillis() + parameters.timeRelayMillis(),
-                        parameters.timeSearchMillis() / 2);
-    }
-
-    void recordResponder(Search search, NodeAddress node) {
-        if (search.responderRegion == null) {
-            search.responderRegion = node.region();
-        }
+        search.roundDueMillis = context.nowMillis
+                + Math.min(context.latency.getWarmDelayMillis() + RELAY_MILLIS, parameters.roundMillis());
     }
 
     /** Returns when the search must be advanced again. */
     long advanceSearch(Search search) {
-        boolean wasRefused = search.failuresByUrl.values().stream()
-                .anyMatch(failed -> failed.failure().kind() == Failure.Kind.BUSY);
-        if (search.roundCount == 0
-                && (wasRefused
-                        || context.nowMillis >= search.hedgeDueMillis
-                        || (search.isAwaited() && search.attemptsByUrl.isEmpty()))) {
-            widenSearch(search);
-        }
-        if (search.roundCount == 0) {
-            return search.hedgeDueMillis;
-        }
-        if (!search.isAwaited() || search.hasReportedNoSigner) {
+        if (!search.isAwaited || search.hasReportedNoSigner) {
             return Search.NEVER;
         }
-        List<NodeAddress> untriedOrigins = context.directory.getOrigins().stream()
-                .filter(search::isUntried)
-                .toList();
-        if (!untriedOrigins.isEmpty()) {
-            // One origin node can sign while the others are down, cut off or restarting.
-            boolean isOriginPending =
-                    search.attemptsByUrl.values().stream().map(Attempt::node).anyMatch(context.directory::isOrigin);
-            if (isOriginPending && context.nowMillis < search.originDueMillis) {
-                return search.originDueMillis;
+        if (search.roundCount == 0) {
+            boolean wasRefused = search.failuresByUrl.values().stream()
+                    .anyMatch(failed -> failed.failure().kind() == Failure.Kind.BUSY);
+            if (!wasRefused && !search.attemptsByUrl.isEmpty() && context.nowMillis < search.roundDueMillis) {
+                return search.roundDueMillis;
             }
-            untriedOrigins.forEach(origin -> startChargedAttempt(search, origin));
+            widenSearch(search);
         }
-        long dueMillis = computeTimeoutMillis(search);
+        // One signer suffices while the others are down, cut off or restarting. The shields come first, to spare the
+        // origin.
+        for (List<NodeAddress> signers : List.of(context.directory.getShields(), context.directory.getOrigins())) {
+            List<NodeAddress> untried =
+                    signers.stream().filter(search::isUntried).toList();
+            if (untried.isEmpty()) {
+                continue;
+            }
+            boolean isSignerPending = search.attemptsByUrl.values().stream()
+                    .anyMatch(attempt -> !context.directory.isMirror(attempt.node));
+            if (isSignerPending && context.nowMillis < search.roundDueMillis) {
+                return search.roundDueMillis;
+            }
+            untried.forEach(signer -> context.startAttempt(search, signer));
+            search.roundDueMillis = context.nowMillis + parameters.roundMillis();
+        }
+        // Mirrors can lie that they know no signer, so no refusal shortens the wait for another node.
+        long dueMillis = search.attemptsByUrl.values().stream()
+                .mapToLong(attempt -> attempt.deadlineMillis)
+                .max()
+                .orElse(context.nowMillis);
         if (context.nowMillis < dueMillis) {
             return dueMillis;
         }
@@ -104,57 +99,36 @@ final class TimeSchedule {
         return Search.NEVER;
     }
 
-    /** Returns until when a time search that an answer awaits may still wait, or 0 if there is none. */
-    long computeWaitEndMillis() {
-        return context.timeSearches.stream()
-                .filter(search -> search.isAwaited() && !search.hasReportedNoSigner)
-                .mapToLong(this::computeTimeoutMillis)
-                .max()
-                .orElse(0);
-    }
-
-    /** Mirrors can lie that they know no signer, so no refusal shortens the wait for another node. */
-    private long computeTimeoutMillis(Search search) {
-        return search.attemptsByUrl.values().stream()
-                .mapToLong(attempt -> attempt.startMillis() + parameters.attemptTimeoutMillis())
-                .max()
-                .orElse(context.nowMillis);
-    }
-
-    /** These attempts use tokens, but do not wait for them, because the fallback is weaker than a proof. */
+    /** These attempts do not wait for tokens, because the lookup cannot succeed without them, or only by a weaker fallback. */
     private void widenSearch(Search search) {
+        NodeDirectory directory = context.directory;
         search.roundCount++;
-        search.originDueMillis = context.nowMillis + parameters.laterHedgeMillis();
-        while (search.attemptCount <= parameters.timeMirrorCount()) {
+        search.roundDueMillis = context.nowMillis + parameters.roundMillis();
+        while (search.attemptCount <= OPERATOR_COUNT) {
             List<String> operators = listAsked(search).stream()
-                    .filter(node -> !context.directory.isOrigin(node))
-                    .map(context.directory::getOperator)
+                    .filter(directory::isMirror)
+                    .map(directory::getOperator)
                     .toList();
-            NodeAddress mirror = operators.size() >= parameters.timeMirrorCount()
+            NodeAddress mirror = operators.size() >= OPERATOR_COUNT
                     ? null
-                    : selector.selectInside(
-                            search,
-                            search.responderRegion,
-                            node -> !operators.contains(context.directory.getOperator(node)));
+                    : context.selector.selectMirror(
+                            search.responderRegion, node -> !operators.contains(directory.getOperator(node)));
             if (mirror == null) {
                 break;
             }
-            startChargedAttempt(search, mirror);
+            context.startAttempt(search, mirror);
         }
-        NodeAddress origin = origins.selectSigner();
-        if (origin != null && listAsked(search).stream().noneMatch(context.directory::isOrigin)) {
-            startChargedAttempt(search, origin);
+        List<NodeAddress> signers = directory.getShields().isEmpty() ? directory.getOrigins() : directory.getShields();
+        NodeAddress signer =
+                context.selector.selectOperatorNode(signers, search.responderRegion, search::isUntried, search);
+        if (signer != null && listAsked(search).stream().allMatch(directory::isMirror)) {
+            context.startAttempt(search, signer);
         }
-    }
-
-    private void startChargedAttempt(Search search, NodeAddress node) {
-        context.budget.spendTokens(context.computeCost(node));
-        context.startAttempt(search, node);
     }
 
     private static List<NodeAddress> listAsked(Search search) {
         return Stream.concat(
-                        search.attemptsByUrl.values().stream().map(Attempt::node),
+                        search.attemptsByUrl.values().stream().map(attempt -> attempt.node),
                         search.failuresByUrl.values().stream().map(FailedNode::node))
                 .toList();
     }

@@ -9,8 +9,9 @@
  * <p>The events are what a browser's {@code fetch} can observe: a response, an error or nothing. So a connection is only
  * assumed to be open, and a round trip is inferred from response times.
  *
- * <p>Four schedules decide what a search asks: {@code HedgeSchedule} the mirrors, {@code OriginSchedule} the origin nodes,
- * {@code TimeSchedule} the nodes for a time proof, and {@code ProbeSchedule} the background probes. They share a {@code
- * PolicyContext}, whose {@code RetryBudget} keeps an overload from multiplying itself. No class is thread-safe.
+ * <p>All searches of a client share one {@code HealthTable}, from which the {@code NodeSelector} takes nodes. Four schedules
+ * decide when: {@code LookupSchedule} for mirrors and shields, {@code OriginSchedule} for the origin, {@code TimeSchedule} for a
+ * time proof, and {@code ProbeSchedule} for background probes. The {@code RetryBudget} and the {@code CircuitBreaker} keep an
+ * overload from multiplying itself. No class is thread-safe.
  */
 package com.finchpost.client.policy;

@@ -12,11 +12,11 @@ public interface SearchTask<R> {
     interface Attempt extends ProgressListener {
         NodeAddress getNode();
 
-        /** Returns the deadline for the whole response. */
+        /** Returns the transport's timeout. The policy cancels a lookup's attempt sooner if it makes no progress. */
         Duration getTimeout();
 
         /** Reports that the response is authentic, before any wait for a time proof or the disk. */
-        void reportVerified() throws InterruptedException;
+        void reportVerified(long queueMillis) throws InterruptedException;
     }
 
     /** An accepted response. {@code rootAgeMillis} is 0 for one without a root. */

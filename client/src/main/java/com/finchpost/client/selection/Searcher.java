@@ -17,6 +17,7 @@ import java.util.Optional;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -29,9 +30,13 @@ public final class Searcher {
     /** While the same mirrors keep answering, only the samples change, and those are not worth a write per lookup. */
     private static final long SAVE_INTERVAL_MILLIS = 10_000;
 
+    /** The policy ends a lookup's attempt that makes no progress. The transport only needs some timeout. */
+    private static final Duration LOOKUP_TIMEOUT = Duration.ofHours(1);
+
+    /** A time request stays open after its search has found no signer, because a late proof is still useful. */
+    private static final Duration TIME_TIMEOUT = Duration.ofSeconds(20);
+
     private final SelectionPolicy policy;
-    private final SearchScheduler scheduler;
-    private final Duration timeoutAfterPreflight;
     private final DeviceClock clock;
     private final AttemptListener listener;
     private final Consumer<PolicyState> stateWriter;
@@ -41,7 +46,6 @@ public final class Searcher {
     private final long wallOffsetMillis;
 
     private Consumer<NodeAddress> prober = _ -> {};
-    private Consumer<NodeAddress> tailProber = _ -> {};
     private List<String> savedPreferredUrls = List.of();
     private long nextSaveMillis;
     private int searchCount;
@@ -52,29 +56,23 @@ public final class Searcher {
             PolicyParameters parameters,
             NodeDirectory directory,
             @Nullable String configuredRegion,
+            @Nullable String regionPrior,
             @Nullable PolicyState state,
             Consumer<PolicyState> stateWriter,
             DeviceClock clock,
             AttemptListener listener) {
         this.stateWriter = stateWriter;
-        timeoutAfterPreflight = Duration.ofMillis(parameters.repeatTimeoutMillis());
         this.clock = clock;
         this.listener = listener;
         long wallMillis = clock.readWallMillis();
         wallOffsetMillis = wallMillis - clock.readMonotonicMillis();
         int seed = ThreadLocalRandom.current().nextInt();
-        policy = new SelectionPolicy(parameters, directory, configuredRegion, state, seed, wallMillis);
-        scheduler = new SearchScheduler(policy::handleEvent, this::reportStall);
+        policy = new SelectionPolicy(parameters, directory, configuredRegion, regionPrior, state, seed, wallMillis);
     }
 
     /** {@code newProber} starts a probe without blocking, and later passes its outcome to {@link #reportProbe}. */
     public synchronized void setProber(Consumer<NodeAddress> newProber) {
         prober = newProber;
-    }
-
-    /** {@code newTailProber} executes {@link PolicyAction.SendTailProbe} without blocking. */
-    public synchronized void setTailProber(Consumer<NodeAddress> newTailProber) {
-        tailProber = newTailProber;
     }
 
     public synchronized void setDirectory(NodeDirectory directory) {
@@ -88,7 +86,7 @@ public final class Searcher {
     /**
      * Blocks until a response is accepted, or throws {@link SearchFailedException} when the policy gives up.
      *
-     * @param onStalled runs repeatedly once a node has refused the query and no answer is expected; must not block
+     * @param onStalled runs once when a node has refused the query and no answer is expected; must not block
      */
     public <R> R runLookup(SearchTask<R> task, Runnable onStalled) throws IOException, InterruptedException {
         RunningSearch<R> search = startSearch(Purpose.LOOKUP, task, onStalled);
@@ -141,10 +139,9 @@ public final class Searcher {
     }
 
     private void dispatchEvent(PolicyEvent event) {
-        for (PolicyAction action : scheduler.handleEvent(event, readMillis())) {
+        for (PolicyAction action : policy.handleEvent(event, readMillis())) {
             switch (action) {
                 case PolicyAction.StartProbe(NodeAddress node) -> prober.accept(node);
-                case PolicyAction.SendTailProbe(NodeAddress node) -> tailProber.accept(node);
                 case PolicyAction.SearchAction searchAction -> {
                     RunningSearch<?> search = searchesById.get(searchAction.searchId());
                     if (search != null) {
@@ -155,19 +152,12 @@ public final class Searcher {
         }
     }
 
-    private void reportStall(int searchId) {
-        RunningSearch<?> search = searchesById.get(searchId);
-        if (search != null) {
-            search.onStalled.run();
-        }
-    }
-
     private void saveState(boolean isForced) {
-        PolicyState state = policy.exportState();
-        if (isForced || readMillis() >= nextSaveMillis || !state.preferredUrls().equals(savedPreferredUrls)) {
-            savedPreferredUrls = state.preferredUrls();
+        List<String> preferredUrls = policy.getPreferredUrls();
+        if (isForced || readMillis() >= nextSaveMillis || !preferredUrls.equals(savedPreferredUrls)) {
+            savedPreferredUrls = preferredUrls;
             nextSaveMillis = readMillis() + SAVE_INTERVAL_MILLIS;
-            stateWriter.accept(state);
+            stateWriter.accept(policy.exportState());
         }
     }
 
@@ -257,18 +247,18 @@ public final class Searcher {
 
         private void executeAction(PolicyAction.SearchAction action) {
             switch (action) {
-                case PolicyAction.StartAttempt(int _, NodeAddress node, long timeoutMillis, boolean needsPreflight) -> {
-                    var attempt = new RunningAttempt(node, Duration.ofMillis(timeoutMillis), needsPreflight);
+                case PolicyAction.StartAttempt(int _, NodeAddress node, boolean needsPreflight) -> {
+                    var attempt = new RunningAttempt(node, needsPreflight);
                     attemptsByUrl.put(node.url(), attempt);
                     notifyListener(() -> listener.onAttemptStarted(purpose, node));
                     attempt.thread.start();
                 }
-                case PolicyAction.CancelAttempt(int _, NodeAddress node) -> {
-                    RunningAttempt attempt = attemptsByUrl.remove(node.url());
-                    if (attempt != null) {
-                        attempt.thread.interrupt();
-                    }
+                case PolicyAction.CancelAttempt(int _, NodeAddress node) -> cancelAttempt(node);
+                case PolicyAction.TimeOutAttempt(int _, NodeAddress node, long timeoutMillis) -> {
+                    cancelAttempt(node);
+                    reportFailure(node, AttemptException.ofUnavailable("no progress within " + timeoutMillis + " ms"));
                 }
+                case PolicyAction.ReportStalled _ -> onStalled.run();
                 case PolicyAction.SetTimer(int _, long dueMillis) -> setTimer(dueMillis);
                 case PolicyAction.ReportNoSigner _ -> {
                     hasNoSigner = true;
@@ -278,18 +268,29 @@ public final class Searcher {
             }
         }
 
+        private void cancelAttempt(NodeAddress node) {
+            RunningAttempt attempt = attemptsByUrl.remove(node.url());
+            if (attempt != null) {
+                attempt.thread.interrupt();
+            }
+        }
+
+        private void reportFailure(NodeAddress node, AttemptException failure) {
+            failures.addFailure(node, failure);
+            notifyListener(() -> listener.onAttemptFailed(purpose, node, failure));
+        }
+
         private final class RunningAttempt implements SearchTask.Attempt {
             private final NodeAddress node;
-            private final Duration timeout;
             private final boolean needsPreflight;
             private final Thread thread = Thread.ofVirtual().unstarted(this::runTask);
             private final long startMillis = readMillis();
+            private final AtomicLong bodyByteCount = new AtomicLong();
             private long responseMillis = Long.MAX_VALUE;
 
-            RunningAttempt(NodeAddress node, Duration timeout, boolean needsPreflight) {
+            RunningAttempt(NodeAddress node, boolean needsPreflight) {
                 this.needsPreflight = needsPreflight;
                 this.node = node;
-                this.timeout = timeout;
             }
 
             @Override
@@ -299,17 +300,17 @@ public final class Searcher {
 
             @Override
             public Duration getTimeout() {
-                return needsPreflight ? timeoutAfterPreflight : timeout;
+                return purpose == Purpose.LOOKUP ? LOOKUP_TIMEOUT : TIME_TIMEOUT;
             }
 
             @Override
-            public void reportVerified() throws InterruptedException {
+            public void reportVerified(long queueMillis) throws InterruptedException {
                 synchronized (Searcher.this) {
                     if (!equals(attemptsByUrl.get(node.url()))) {
                         throw new InterruptedException("the attempt was cancelled");
                     }
                     responseMillis = readMillis() - startMillis;
-                    dispatchEvent(new PolicyEvent.Verified(id, node));
+                    dispatchEvent(new PolicyEvent.Verified(id, node, queueMillis));
                 }
             }
 
@@ -320,7 +321,15 @@ public final class Searcher {
 
             @Override
             public void onResponseStarted() {
-                reportProgress(new PolicyEvent.ResponseStarted(id, node));
+                reportProgress(new PolicyEvent.Progressed(id, node));
+            }
+
+            @Override
+            public void onBodyReceived(int byteCount) {
+                if (bodyByteCount.addAndGet(byteCount) >= PolicyEvent.Progressed.MIN_BYTES) {
+                    bodyByteCount.set(0);
+                    reportProgress(new PolicyEvent.Progressed(id, node));
+                }
             }
 
             private void reportProgress(PolicyEvent event) {
@@ -334,7 +343,7 @@ public final class Searcher {
             private void runTask() {
                 try {
                     if (needsPreflight) {
-                        task.sendPreflight(node, timeout);
+                        task.sendPreflight(node, getTimeout());
                         onConnected();
                     }
                     Optional<SearchTask.Accepted<R>> accepted = task.runAttempt(this);
@@ -371,8 +380,7 @@ public final class Searcher {
             }
 
             private void recordFailure(AttemptException failure) {
-                failures.addFailure(node, failure);
-                notifyListener(() -> listener.onAttemptFailed(purpose, node, failure));
+                reportFailure(node, failure);
                 dispatchEvent(new PolicyEvent.Failed(id, node, failure.getFailure()));
             }
         }

@@ -11,6 +11,7 @@ import com.finchpost.protocol.config.ConfigFormat;
 import com.finchpost.protocol.directory.DirectoryEntry;
 import com.finchpost.protocol.directory.NodeAddress;
 import com.finchpost.protocol.proof.KeyRange;
+import com.google.common.collect.Sets;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -49,6 +50,7 @@ public final class DirectoryCache {
      * @param fullDueAt when the page at {@code cursor} is due
      * @param cursor null in format 1, like {@code operatorsByUrl}
      * @param recoveryEpoch the newest recovery that the entries reflect, or null for none
+     * @param shieldUrls the shields among {@code mirrors}, or null for none
      */
     record StoredDirectory(
             int format,
@@ -61,7 +63,10 @@ public final class DirectoryCache {
             @Nullable Map<String, String> operatorsByUrl,
 
             @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable
-            Long recoveryEpoch) {
+            Long recoveryEpoch,
+
+            @JsonInclude(JsonInclude.Include.NON_EMPTY) @Nullable
+            Set<String> shieldUrls) {
         StoredDirectory {
             if (format != 1) {
                 ConfigFormat.checkFormat(format, FORMAT);
@@ -102,7 +107,8 @@ public final class DirectoryCache {
         cursor = requireNonNullElse(stored.cursor(), "");
         directory = new NodeDirectory(
                 concatenate(configured.getOrigins(), stored.origins()),
-                omitOrigins(concatenate(configured.getMirrors(), stored.mirrors())),
+                omitOrigins(concatenate(configured.listMirrorsAndShields(), stored.mirrors())),
+                Sets.union(configured.getShieldUrls(), requireNonNullElse(stored.shieldUrls(), Set.of())),
                 stored.inactiveUrls(),
                 requireNonNullElse(stored.operatorsByUrl(), Map.of()));
         recoveryEpoch = requireNonNullElse(stored.recoveryEpoch(), 0L);
@@ -118,12 +124,16 @@ public final class DirectoryCache {
             return false;
         }
         recoveryEpoch = keyEpoch;
-        List<NodeAddress> learned = omitOrigins(concatenate(directory.getMirrors(), directory.getOrigins()));
+        List<NodeAddress> learned = omitOrigins(concatenate(directory.listMirrorsAndShields(), directory.getOrigins()));
         Set<String> inactiveUrls = new HashSet<>();
         learned.forEach(node -> inactiveUrls.add(node.url()));
-        configured.getMirrors().forEach(mirror -> inactiveUrls.remove(mirror.url()));
+        configured.listMirrorsAndShields().forEach(mirror -> inactiveUrls.remove(mirror.url()));
         directory = new NodeDirectory(
-                configured.getOrigins(), concatenate(learned, configured.getMirrors()), inactiveUrls, Map.of());
+                configured.getOrigins(),
+                concatenate(learned, configured.listMirrorsAndShields()),
+                configured.getShieldUrls(),
+                inactiveUrls,
+                Map.of());
         regionDueAt = 0;
         pageDueAt = 0;
         return true;
@@ -182,19 +192,21 @@ public final class DirectoryCache {
                 regionDueAt,
                 pageDueAt,
                 nodes.getOrigins(),
-                nodes.getMirrors(),
+                nodes.listMirrorsAndShields(),
                 nodes.getInactiveUrls(),
                 cursor,
                 nodes.getOperatorsByUrl(),
-                recoveryEpoch == 0 ? null : recoveryEpoch);
+                recoveryEpoch == 0 ? null : recoveryEpoch,
+                nodes.getShieldUrls());
     }
 
     private NodeDirectory mergeEntries(
             Predicate<NodeAddress> isRefreshed, List<DirectoryEntry> origins, List<DirectoryEntry> entries) {
         List<NodeAddress> mirrors = new ArrayList<>();
         Set<String> inactiveUrls = new HashSet<>(directory.getInactiveUrls());
+        Set<String> shieldUrls = new HashSet<>(directory.getShieldUrls());
         Map<String, String> operatorsByUrl = new HashMap<>(directory.getOperatorsByUrl());
-        for (NodeAddress known : directory.getMirrors()) {
+        for (NodeAddress known : directory.listMirrorsAndShields()) {
             if (isRefreshed.test(known)) {
                 inactiveUrls.remove(known.url());
                 operatorsByUrl.remove(known.url());
@@ -202,13 +214,18 @@ public final class DirectoryCache {
                 mirrors.add(known);
             }
         }
-        configured.getMirrors().stream().filter(isRefreshed).forEach(mirror -> {
+        configured.listMirrorsAndShields().stream().filter(isRefreshed).forEach(mirror -> {
             mirrors.add(mirror);
             inactiveUrls.add(mirror.url());
         });
         for (DirectoryEntry entry : entries) {
             mirrors.add(entry.toAddress());
             inactiveUrls.add(entry.url());
+            if (entry.isShield()) {
+                shieldUrls.add(entry.url());
+            } else {
+                shieldUrls.remove(entry.url());
+            }
             if (!entry.operator().isEmpty()) {
                 operatorsByUrl.put(entry.url(), entry.operator());
             }
@@ -221,6 +238,7 @@ public final class DirectoryCache {
                         configured.getOrigins(),
                         origins.stream().map(DirectoryEntry::toAddress).toList()),
                 omitOrigins(mirrors),
+                shieldUrls,
                 inactiveUrls,
                 operatorsByUrl);
     }

@@ -20,6 +20,11 @@ public final class PendingAnswer {
         this.received = received;
     }
 
+    /** Returns the queue time that the node reported, or 0. */
+    public long getQueueMillis() {
+        return fetched.queueMillis();
+    }
+
     public VerifiedAnswer getAnswer() {
         return fetched.answer();
     }

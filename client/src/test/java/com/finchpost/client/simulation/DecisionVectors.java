@@ -1,7 +1,6 @@
 package com.finchpost.client.simulation;
 
 import com.finchpost.client.policy.Failure;
-import com.finchpost.client.policy.NodeDirectory;
 import com.finchpost.client.policy.PolicyAction;
 import com.finchpost.client.policy.PolicyEvent;
 import com.finchpost.client.policy.PolicyParameters;
@@ -30,6 +29,7 @@ final class DecisionVectors implements SimulatedDevice.Recorder {
             PolicyParameters parameters,
             List<String> nodes,
             @Nullable String region,
+            @Nullable String regionPrior,
             List<String> steps) {}
 
     private final SimulatedFleet fleet;
@@ -39,11 +39,11 @@ final class DecisionVectors implements SimulatedDevice.Recorder {
 
     private DecisionVectors(SimulatedFleet fleet, String region) {
         this.fleet = fleet;
-        fleet.hasScheduler = false;
         Set<String> inactiveUrls = new HashSet<>();
         Map<String, String> operatorsByUrl = new HashMap<>();
-        for (SimulatedNode node :
-                Stream.concat(fleet.mirrors.stream(), fleet.origins.stream()).toList()) {
+        for (SimulatedNode node : Stream.of(fleet.mirrors, fleet.shields, fleet.origins)
+                .flatMap(List::stream)
+                .toList()) {
             NodeAddress address = node.address;
             boolean isInactive = !node.isOrigin && nodes.size() % 7 == 6;
             String operator = node.isOrigin ? address.url() : "operator-" + nodes.size() / 2;
@@ -54,14 +54,13 @@ final class DecisionVectors implements SimulatedDevice.Recorder {
             nodes.add("%s %s %s %s %s %s"
                     .formatted(
                             address.id(),
-                            node.isOrigin ? "origin" : "mirror",
+                            node.isOrigin ? "origin" : node.isShield ? "shield" : "mirror",
                             address.region(),
                             address.weight(),
                             isInactive ? "offline" : "online",
                             operator));
         }
-        fleet.directory = new NodeDirectory(
-                fleet.directory.getOrigins(), fleet.directory.getMirrors(), inactiveUrls, operatorsByUrl);
+        fleet.directory = fleet.createDirectory(inactiveUrls, operatorsByUrl);
         device = new SimulatedDevice(fleet, 0, region, this);
     }
 
@@ -105,8 +104,6 @@ final class DecisionVectors implements SimulatedDevice.Recorder {
             run.restartDevice();
             run.runLookups(3, 1, 20_000);
         }));
-        vectors.add(
-                recordVector("tail probes", "r0", Map.of("tail_probe_count", 1), run -> run.runLookups(24, 1, 700)));
         vectors.add(recordVector("a slow link, then stalling nodes", null, Map.of(), run -> {
             run.fleet.downlink = new SimulatedDownlink(run.fleet.time, 128, 90_000);
             run.runLookups(1, 2, 40_000);
@@ -116,12 +113,30 @@ final class DecisionVectors implements SimulatedDevice.Recorder {
         }));
         vectors.add(
                 recordVector("a browser", null, PolicyParameters.BROWSER_VALUES, DecisionVectors::runBrowserFaults));
-        Map<String, Integer> partialRace = new HashMap<>(PolicyParameters.BROWSER_VALUES);
-        partialRace.put("race_region_count", 2);
-        vectors.add(
-                recordVector("a browser that races two regions", null, partialRace, DecisionVectors::runBrowserFaults));
-        Map<String, Integer> narrowScan = Map.of("scan_delay_millis", 2000, "outage_scan_width", 3);
-        vectors.add(recordVector("overlapping lookups take over a scan", "r0", narrowScan, run -> {
+        vectors.add(recordVector(
+                "a browser with a prior and shields",
+                null,
+                PolicyParameters.BROWSER_VALUES,
+                DecisionVectors::runBrowserFaults));
+        vectors.add(recordVector("an overload with a prior and shields", null, PolicyParameters.BROWSER_VALUES, run -> {
+            run.fleet.hasBrowsers = true;
+            run.fleet.mirrors.forEach(mirror -> mirror.costs = new SimulatedNode.Costs(150, 10, 20, 1));
+            run.runLookups(4, 4, 2000);
+            run.fleet.setRegions(_ -> true, Behavior.BUSY);
+            run.fleet.setOrigins(Behavior.BUSY);
+            run.runLookups(5, 1, 10_000);
+            run.fleet.shields.getLast().behavior = Behavior.HONEST;
+            run.runLookups(4, 1, 10_000);
+        }));
+        vectors.add(recordVector("no signer with a prior and shields, and a pause", null, Map.of(), run -> {
+            run.fleet.stopOrigin();
+            run.fleet.shields.forEach(shield -> shield.behavior = Behavior.SILENT);
+            run.fleet.time.scheduleAction(7_000, () -> run.device.timerDelayMillis = 9_000);
+            run.fleet.time.scheduleAction(9_000, () -> run.device.timerDelayMillis = 0);
+            run.runLookups(1, 1, 25_000);
+        }));
+        Map<String, Integer> narrowScan = Map.of("scan_delay_millis", 2000);
+        vectors.add(recordVector("overlapping lookups share a scan", "r0", narrowScan, run -> {
             run.fleet.setMirrors(_ -> true, Behavior.SILENT);
             run.fleet.setMirrors(index -> index == 1, Behavior.BUSY);
             run.fleet.setMirrors(index -> index == 2, Behavior.FROZEN);
@@ -199,10 +214,12 @@ final class DecisionVectors implements SimulatedDevice.Recorder {
         fleet.regionCount = 4;
         fleet.originCount = 3;
         fleet.hasUnevenWeights = true;
+        fleet.hasShields = name.contains("with a prior and shields");
+        fleet.hasRegionPriors = fleet.hasShields;
         var run = new DecisionVectors(fleet.addNodes(6), region);
         scenario.accept(run);
         run.recordState();
-        return new Vector(name, fleet.parameters, run.nodes, region, run.steps);
+        return new Vector(name, fleet.parameters, run.nodes, region, run.device.regionPrior, run.steps);
     }
 
     private void runBrowserFaults() {

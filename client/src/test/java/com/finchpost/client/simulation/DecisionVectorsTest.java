@@ -24,7 +24,12 @@ class DecisionVectorsTest {
             Files.writeString(VECTOR_FILE, json);
         }
         assertThat(VECTOR_FILE).hasContent(json);
-        Stream.of(PolicyEvent.class, PolicyEvent.SearchEvent.class, PolicyAction.class, PolicyAction.SearchAction.class)
+        Stream.of(
+                        PolicyEvent.class,
+                        PolicyEvent.SearchEvent.class,
+                        PolicyEvent.AttemptEvent.class,
+                        PolicyAction.class,
+                        PolicyAction.SearchAction.class)
                 .flatMap(type -> Stream.of(type.getPermittedSubclasses()))
                 .filter(Class::isRecord)
                 .forEach(type -> assertThat(json).contains(" " + type.getSimpleName() + " "));

@@ -1,7 +1,6 @@
 package com.finchpost.client.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.finchpost.client.policy.PolicyParameters;
 import com.finchpost.client.simulation.SimulatedNode.Behavior;
@@ -20,7 +19,6 @@ class MirrorRediscoveryTest {
     private SimulatedFleet fleet;
     private SimulatedDevice device;
 
-    /** Expected to fail: journal/bugs/empty-retry-budget-repeats-busy-mirrors.md. */
     @Test
     void busyMirrorsGetAQuarterOfTheAttemptsAfterASlowLookup() {
         startFleet(1, 10, "r0");
@@ -36,11 +34,10 @@ class MirrorRediscoveryTest {
         List<SimulatedNode> askedMirrors =
                 device.askedNodes.stream().filter(node -> !node.isOrigin).toList();
         int repeatCount = askedMirrors.size() - Set.copyOf(askedMirrors).size();
-        assertThatThrownBy(() -> assertThat(repeatCount).isLessThanOrEqualTo(Math.ceilDiv(askedMirrors.size(), 4)))
-                .isInstanceOf(AssertionError.class);
+        assertThat(repeatCount).isLessThanOrEqualTo(Math.ceilDiv(askedMirrors.size(), 4));
     }
 
-    /** Expected to fail: journal/bugs/probe-backoff-keeps-client-on-origin.md. A block page counts as a network error. */
+    /** A block page counts as a network error. */
     @Test
     void lookupsLeaveTheOriginWithinThreeMinutesAfterABlockPage() {
         startFleet(9, 4, null);
@@ -54,8 +51,7 @@ class MirrorRediscoveryTest {
         while (fleet.time.nowMillis < endMillis) {
             winners.add(runLookup());
         }
-        assertThatThrownBy(() -> assertThat(winners).anyMatch(winner -> !winner.isOrigin))
-                .isInstanceOf(AssertionError.class);
+        assertThat(winners).anyMatch(winner -> !winner.isOrigin);
     }
 
     private void startFleet(long seed, int mirrorsPerRegion, String configuredRegion) {

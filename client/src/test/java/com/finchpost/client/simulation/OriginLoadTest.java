@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.finchpost.client.policy.PolicyParameters;
 import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -39,18 +40,35 @@ class OriginLoadTest {
         }
     }
 
-    /** Expected to fail: journal/bugs/k6-browser-stampede.md. */
-    @ParameterizedTest
-    @CsvSource({"cpu 15 ms, false", "cpu 8 ms, true"})
-    void mirrorsAnswerMostLookupsFarAboveTheirCapacity(String scenarioName, boolean hasBrowsers) {
+    /** Expected to fail: journal/bugs/k6-browser-stampede.md. Refusing these lookups alone takes the whole processor. */
+    @Test
+    void mirrorsAnswerMostOfTheJavaClientsLookupsFarAboveTheirCapacity() {
         var fleet = new SimulatedFleet(PolicyParameters.DEFAULT, 1);
-        if (hasBrowsers) {
-            fleet.useBrowsers();
-        }
-        double originShare = findScenario(scenarioName).run().apply(fleet).computeOriginShare();
+        double originShare = findScenario("cpu 15 ms").run().apply(fleet).computeOriginShare();
 
         assertThat(originShare).isBetween(0.0, 1.0);
         assertThatThrownBy(() -> assertThat(originShare).isLessThan(0.5)).isInstanceOf(AssertionError.class);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"false", "true"})
+    void browsersKeepTheGoodputInAStampedeAndSpareTheOrigin(boolean hasShields) {
+        var fleet = new SimulatedFleet(PolicyParameters.DEFAULT, 1).modelOriginLoad();
+        fleet.useBrowsers();
+        fleet.hasShields = hasShields;
+        SimulatedPopulation clients = findScenario("stampede 2x, 1.3/s").run().apply(fleet);
+
+        assertThat(clients.computeTimelyGoodputRatio()).isGreaterThan(0.7);
+        assertThat(clients.computePerLookup(fleet.lookupAttemptCount)).isLessThan(3);
+        assertThat(clients.computePerLookup(fleet.originRequestCount)).isLessThan(0.05);
+    }
+
+    @Test
+    void mirrorsAnswerMostOfTheBrowsersLookupsFarAboveTheirCapacity() {
+        var fleet = new SimulatedFleet(PolicyParameters.DEFAULT, 1);
+        fleet.useBrowsers();
+        assertThat(findScenario("cpu 8 ms").run().apply(fleet).computeOriginShare())
+                .isLessThan(0.5);
     }
 
     private static Scenario findScenario(String name) {

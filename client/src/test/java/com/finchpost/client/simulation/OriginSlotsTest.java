@@ -2,7 +2,6 @@ package com.finchpost.client.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.finchpost.client.policy.Failure;
 import com.finchpost.client.policy.NodeDirectory;
 import com.finchpost.client.policy.PolicyAction;
 import com.finchpost.client.policy.PolicyEvent;
@@ -19,21 +18,13 @@ class OriginSlotsTest {
     private static final NodeAddress ORIGIN = new NodeAddress("origin", "https://origin.example", "europe", 1);
 
     private final SelectionPolicy policy = new SelectionPolicy(
-            PolicyParameters.DEFAULT, new NodeDirectory(List.of(ORIGIN), List.of()), null, null, 1, 0);
+            PolicyParameters.DEFAULT, new NodeDirectory(List.of(ORIGIN), List.of()), null, null, null, 1, 0);
 
     @Test
-    void eightOf64SlotsAreReservedForRepeatedAttempts() {
-        Failure failure = Failure.of(Failure.Kind.UNREACHABLE);
+    void atMost32LookupsAwaitOneNode() {
         assertThat(countAttempts(0, 20, PolicyEvent.LookupStarted::new, 0)).isEqualTo(20);
-        assertThat(countAttempts(0, 20, id -> new PolicyEvent.Failed(id, ORIGIN, failure), 0))
-                .isZero();
-
-        // The node's backoff has ended, and new lookups precede the timers of the failed ones.
-        long firstAttemptCount = countAttempts(20, 120, PolicyEvent.LookupStarted::new, 4_000);
-        long repeatedAttemptCount = countAttempts(0, 20, PolicyEvent.TimerFired::new, 4_000);
-
-        assertThat(repeatedAttemptCount).isEqualTo(8);
-        assertThat(firstAttemptCount).isEqualTo(56);
+        assertThat(countAttempts(20, 120, PolicyEvent.LookupStarted::new, 0)).isEqualTo(12);
+        assertThat(countAttempts(0, 120, PolicyEvent.TimerFired::new, 2_000)).isZero();
     }
 
     /** Sends one event to each search from {@code fromId} to {@code toId}, exclusive, and counts the started attempts. */

@@ -55,16 +55,16 @@ record Scenario(String name, Function<SimulatedFleet, SimulatedPopulation> run) 
                 fleet.stopOrigin();
                 fleet.setOrigins(Behavior.SILENT);
             }),
-            ofFault("2 regions lost", 10_000, (fleet, _) -> fleet.setMirrors(index -> index < 2, Behavior.SILENT)),
+            ofFault("2 regions lost", 10_000, (fleet, _) -> fleet.setRegions(index -> index < 2, Behavior.SILENT)),
             ofFault("2 lost, restart", 10_000, (fleet, clients) -> {
-                fleet.setMirrors(index -> index < 2, Behavior.SILENT);
+                fleet.setRegions(index -> index < 2, Behavior.SILENT);
                 clients.restartClients(index -> index < 2);
             }),
             ofFault("region busy", 10_000, (fleet, _) -> fleet.setMirrors(index -> index < 1, Behavior.BUSY)),
             ofFault("region back", 20_000, (fleet, clients) -> {
-                fleet.setMirrors(index -> index < 2, Behavior.SILENT);
+                fleet.setRegions(index -> index < 2, Behavior.SILENT);
                 clients.offerTraffic(10_000);
-                fleet.setMirrors(index -> index < 2, Behavior.HONEST);
+                fleet.setRegions(index -> index < 2, Behavior.HONEST);
             }),
             ofFault("mirrors lag", 60_000, (fleet, _) -> {
                 for (int index = 0; index < fleet.mirrors.size(); index += 10) {
@@ -91,7 +91,7 @@ record Scenario(String name, Function<SimulatedFleet, SimulatedPopulation> run) 
                 fleet.resumeOrigin();
                 clients.offerTraffic(10_000);
             }),
-            ofPeakFault("peak, 4 regions lost", (fleet, _) -> fleet.setMirrors(index -> index < 4, Behavior.SILENT)),
+            ofPeakFault("peak, 4 regions lost", (fleet, _) -> fleet.setRegions(index -> index < 4, Behavior.SILENT)),
             ofPeakFault("peak, every 2nd lost", (fleet, _) -> {
                 for (int index = 0; index < fleet.mirrors.size(); index += 2) {
                     fleet.mirrors.get(index).behavior = Behavior.SILENT;
@@ -113,7 +113,13 @@ record Scenario(String name, Function<SimulatedFleet, SimulatedPopulation> run) 
             ofOverload(4),
             ofOverload(5),
             ofOverload(8),
-            ofOverload(15));
+            ofOverload(15),
+            ofStampede(2, 1.3),
+            ofStampede(4, 1.3),
+            ofStampede(8, 1.3),
+            ofStampede(2, 0.15),
+            ofStampede(4, 0.15),
+            ofStampede(8, 0.15));
 
     private interface Fault {
         void inject(SimulatedFleet fleet, SimulatedPopulation clients);
@@ -123,6 +129,31 @@ record Scenario(String name, Function<SimulatedFleet, SimulatedPopulation> run) 
     private static void removeTuning(SimulatedFleet fleet) {
         fleet.link = new LinkModel(fleet.link.lossRate(), 10);
         fleet.forwardedShare = 0.69;
+    }
+
+    /** A small mirror carries 2.7 shares of the peak, and a shield half of its region's shares. */
+    private static void setCosts(SimulatedFleet fleet, Costs costs) {
+        fleet.mirrors.forEach(mirror -> mirror.costs = costs);
+        double shareCount = 0.7 * fleet.mirrors.size() / fleet.regionCount / 2;
+        fleet.shields.forEach(shield -> shield.costs = costs.scaleCapacity(shareCount / 2.7));
+    }
+
+    /** Offers {@code loadFactor} times what the uplinks can send. Measures the 30 s from 5 s after the step. */
+    private static Scenario ofStampede(int loadFactor, double lookupsPerClientSecond) {
+        return new Scenario("stampede %dx, %s/s".formatted(loadFactor, lookupsPerClientSecond), fleet -> {
+            fleet.regionCount = 4;
+            fleet.addNodes(10);
+            Costs costs = Costs.ofUplink(2);
+            double nodeCount = fleet.regionCount * (7 + (fleet.hasShields ? 3.5 / 2.7 : 0));
+            double lookupsPerSecond = loadFactor * nodeCount * 1000 / costs.lookupMillis();
+            var clients = new SimulatedPopulation(fleet, _ -> true, (int) (lookupsPerSecond / lookupsPerClientSecond));
+            clients.lookupsPerClientSecond = lookupsPerClientSecond;
+            setCosts(fleet, costs);
+            fleet.origins.forEach(origin -> origin.costs = costs.scaleCapacity(2.5));
+            clients.offerTraffic(5_000);
+            clients.measureTraffic(30_000);
+            return clients;
+        });
     }
 
     private static Scenario ofSteadyTraffic(String name, Consumer<SimulatedFleet> settings) {
@@ -149,7 +180,7 @@ record Scenario(String name, Function<SimulatedFleet, SimulatedPopulation> run) 
         return new Scenario(name, fleet -> {
             var clients = new SimulatedPopulation(fleet.addNodes(10), _ -> true, PEAK_CLIENT_COUNT);
             clients.offerTraffic(5_000);
-            fleet.mirrors.forEach(mirror -> mirror.costs = SMALL_MIRROR_COSTS);
+            setCosts(fleet, SMALL_MIRROR_COSTS);
             clients.offerTraffic(5_000);
             fault.inject(fleet, clients);
             clients.measureTraffic(10_000);
@@ -161,8 +192,8 @@ record Scenario(String name, Function<SimulatedFleet, SimulatedPopulation> run) 
     private static Scenario ofRegionalOverload(int requestMillis) {
         return new Scenario("1 region, cpu %d ms".formatted(requestMillis), fleet -> {
             var clients = new SimulatedPopulation(fleet.addNodes(10), index -> index == 0, 720);
-            fleet.setMirrors(index -> index > 0, Behavior.SILENT);
-            fleet.mirrors.forEach(mirror -> mirror.costs = Costs.ofExpensiveHandshakes(requestMillis));
+            fleet.setRegions(index -> index > 0, Behavior.SILENT);
+            setCosts(fleet, Costs.ofExpensiveHandshakes(requestMillis));
             clients.measureTraffic(30_000);
             return clients;
         });
@@ -172,7 +203,7 @@ record Scenario(String name, Function<SimulatedFleet, SimulatedPopulation> run) 
     private static Scenario ofOverload(int requestMillis) {
         return new Scenario("cpu %d ms".formatted(requestMillis), fleet -> {
             var clients = new SimulatedPopulation(fleet.addNodes(3), _ -> true, 1650);
-            fleet.mirrors.forEach(mirror -> mirror.costs = Costs.ofExpensiveHandshakes(requestMillis));
+            setCosts(fleet, Costs.ofExpensiveHandshakes(requestMillis));
             clients.offerTraffic(12_000);
             clients.measureTraffic(30_000);
             return clients;

@@ -10,6 +10,7 @@ import java.util.function.Consumer;
 /** One device's multiplexed connection to one node. */
 final class SimulatedConnection {
     private static final int SMALL_RESPONSE_BYTES = 1000;
+    private static final int HANDSHAKE_BYTES = 5300;
     private static final Failure UNREACHABLE = Failure.of(Kind.UNREACHABLE);
     private static final Failure BUSY = new Failure(Kind.BUSY, 1000);
 
@@ -25,9 +26,10 @@ final class SimulatedConnection {
         private final Consumer<Failure> callback;
         boolean isDone;
         Runnable onConnected = () -> {};
-        Runnable onResponseStarted = () -> {};
+        Runnable onProgress = () -> {};
         boolean carriesNonce;
         boolean hasAttachedProof;
+        long queueMillis;
 
         Request(Route route, Consumer<Failure> callback) {
             this.route = route;
@@ -76,6 +78,7 @@ final class SimulatedConnection {
         time = fleet.time;
         roundTripMillis = fleet.getRoundTripMillis(regionIndex, node.regionIndex);
         fleet.connectCount++;
+        fleet.reachedConnectCount += node.isOrigin || node.behavior == Behavior.SILENT ? 0 : 1;
         time.scheduleAction(fleet.link.drawConnectMillis(roundTripMillis, fleet.random), this::startTls);
     }
 
@@ -92,15 +95,22 @@ final class SimulatedConnection {
         return requests.isEmpty();
     }
 
-    void sendRequest(Request request, long timeoutMillis) {
+    void closeConnection() {
+        state = State.CLOSED;
+    }
+
+    /** With an infinite {@code timeoutMillis}, the policy ends the request. */
+    void sendRequest(Request request, double timeoutMillis) {
         requests.removeIf(other -> other.isDone);
         requests.add(request);
-        time.scheduleAction((double) timeoutMillis, () -> {
-            if (!request.isDone) {
-                state = State.CLOSED;
-                request.completeRequest(UNREACHABLE);
-            }
-        });
+        if (Double.isFinite(timeoutMillis)) {
+            time.scheduleAction(timeoutMillis, () -> {
+                if (!request.isDone) {
+                    closeConnection();
+                    request.completeRequest(UNREACHABLE);
+                }
+            });
+        }
         if (state == State.OPEN) {
             transmitRequest(request);
         }
@@ -124,6 +134,7 @@ final class SimulatedConnection {
                 failRequests();
             } else if (state == State.CONNECTING) {
                 fleet.handshakeCount++;
+                fleet.byteCount += HANDSHAKE_BYTES;
                 state = State.OPEN;
                 requests.stream().filter(request -> !request.isDone).forEach(this::transmitRequest);
             }
@@ -142,17 +153,19 @@ final class SimulatedConnection {
         } else if (node.behavior != Behavior.SILENT && node.behavior != Behavior.STALLING) {
             transferBytes(1, () -> serveRequest(request));
         } else if (node.behavior == Behavior.STALLING && fleet.stallsAfterHeaders) {
-            time.scheduleAction(roundTripMillis, () -> request.reportProgress(request.onResponseStarted));
+            time.scheduleAction(roundTripMillis, () -> request.reportProgress(request.onProgress));
         }
     }
 
     private void serveRequest(Request request) {
         Failure failure = selectFailure(request.route);
+        request.queueMillis = node.getReportedQueueMillis();
         double workMillis = request.route == Route.LOOKUP ? node.costs.lookupMillis() : node.costs.smallRequestMillis();
         double serviceMillis = node.enqueueWork(BUSY.equals(failure) ? node.costs.refusalMillis() : workMillis);
         int byteCount =
                 request.route == Route.LOOKUP && !BUSY.equals(failure) ? fleet.drawAnswerBytes() : SMALL_RESPONSE_BYTES;
         if (!BUSY.equals(failure)) {
+            fleet.byteCount += byteCount;
             serviceMillis += switch (request.route) {
                 case LOOKUP -> fleet.drawForwardMillis(node, byteCount);
                 case TIME -> Math.clamp(prefetchedMillis - time.nowMillis, 0, fleet.drawRelayMillis(node));
@@ -169,7 +182,7 @@ final class SimulatedConnection {
         }
         Runnable onArrival = () -> {
             respondedMillis = time.nowMillis;
-            request.reportProgress(request.onResponseStarted);
+            request.reportProgress(request.onProgress);
             request.completeRequest(failure);
         };
         boolean usesDownlink = fleet.downlink != null && request.route == Route.LOOKUP;

@@ -5,7 +5,6 @@ import com.finchpost.client.policy.PolicyAction;
 import com.finchpost.client.policy.PolicyEvent;
 import com.finchpost.client.policy.PolicyState;
 import com.finchpost.client.policy.SelectionPolicy;
-import com.finchpost.client.selection.SearchScheduler;
 import com.finchpost.client.simulation.SimulatedConnection.Request;
 import com.finchpost.client.simulation.SimulatedConnection.Route;
 import com.finchpost.protocol.directory.NodeAddress;
@@ -15,12 +14,14 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Consumer;
 
-/** Runs the real {@link SelectionPolicy} and {@link SearchScheduler}. Verification, the time bound, the key-epoch check and the connections are models. */
+/** Runs the real {@link SelectionPolicy}. Verification, the time bound, the key-epoch check and the connections are models. */
 final class SimulatedDevice {
     private static final double MAX_ROOT_AGE_MILLIS = 300_000;
     private static final int MAX_IDLE_CONNECTIONS = 3;
+    private static final double TIME_TIMEOUT_MILLIS = 20_000;
 
     /** Receives every input and output of the policy. */
     interface Recorder {
@@ -46,6 +47,7 @@ final class SimulatedDevice {
     }
 
     final int regionIndex;
+    final String regionPrior;
     SelectionPolicy policy;
 
     /** The node of each lookup attempt. Null unless a test sets it. */
@@ -54,7 +56,7 @@ final class SimulatedDevice {
     /** The node of each time request. Null unless a test sets it. */
     List<SimulatedNode> timeRequestNodes;
 
-    /** Added to each timer, as a client does beside thousands of refused searches. */
+    /** Added to each timer, as in a client that lacks processor time. */
     long timerDelayMillis;
 
     /** A busy mirror that nevertheless answers the queries of the lookups that start from now on. */
@@ -68,7 +70,6 @@ final class SimulatedDevice {
     private final Map<Integer, RunningSearch> searchesById = new HashMap<>();
     private final List<Runnable> waitingAcceptances = new ArrayList<>();
     private final SimulatedKeyEpochCheck keyEpochCheck;
-    private SearchScheduler.Policy scheduler;
     private int searchCount;
     private int timeSearchId;
     private boolean knowsTime;
@@ -79,6 +80,7 @@ final class SimulatedDevice {
         this.configuredRegion = configuredRegion;
         this.recorder = recorder;
         time = fleet.time;
+        regionPrior = fleet.drawRegionPrior(regionIndex);
         keyEpochCheck = new SimulatedKeyEpochCheck(fleet, this::requestRoot);
         startPolicy(null);
     }
@@ -126,16 +128,8 @@ final class SimulatedDevice {
     private void startPolicy(PolicyState state) {
         int seed = fleet.random.nextInt();
         recorder.recordStart(state, seed, readMillis());
-        policy = new SelectionPolicy(fleet.parameters, fleet.directory, configuredRegion, state, seed, readMillis());
-        SearchScheduler.Policy recordedPolicy = (event, nowMillis) -> {
-            List<PolicyAction> actions = policy.handleEvent(event, nowMillis);
-            recorder.recordStep(nowMillis, event, actions);
-            return actions;
-        };
-        SearchScheduler realScheduler = new SearchScheduler(recordedPolicy, _ -> {});
-        scheduler = (event, nowMillis) -> fleet.hasScheduler
-                ? realScheduler.handleEvent(event, nowMillis)
-                : recordedPolicy.handleEvent(event, nowMillis);
+        policy = new SelectionPolicy(
+                fleet.parameters, fleet.directory, configuredRegion, regionPrior, state, seed, readMillis());
     }
 
     private void startTimeSearchIfDue() {
@@ -150,25 +144,32 @@ final class SimulatedDevice {
         }
     }
 
-    /** From a proof or the fallback. */
     private void learnTime() {
         knowsTime = true;
+        resumeAcceptances();
+    }
+
+    private void resumeAcceptances() {
         waitingAcceptances.forEach(acceptance -> time.scheduleAction(0, acceptance));
         waitingAcceptances.clear();
     }
 
     private void dispatchEvent(PolicyEvent event) {
-        scheduler.handleEvent(event, readMillis()).forEach(this::executeAction);
+        List<PolicyAction> actions = policy.handleEvent(event, readMillis());
+        recorder.recordStep(readMillis(), event, actions);
+        actions.forEach(this::executeAction);
     }
 
     private void executeAction(PolicyAction action) {
         switch (action) {
-            case PolicyAction.StartAttempt(
-                    int searchId,
-                    NodeAddress node,
-                    long timeoutMillis,
-                    boolean needsPreflight) ->
-                startAttempt(searchId, fleet.getNode(node), timeoutMillis, needsPreflight);
+            case PolicyAction.StartAttempt(int searchId, NodeAddress node, boolean needsPreflight) ->
+                startAttempt(searchId, fleet.getNode(node), needsPreflight);
+            case PolicyAction.TimeOutAttempt(int searchId, NodeAddress node, long _) -> {
+                searchesById.get(searchId).requests.remove(node).cancelRequest();
+                Optional.ofNullable(connections.get(fleet.getNode(node)))
+                        .ifPresent(SimulatedConnection::closeConnection);
+            }
+            case PolicyAction.ReportStalled _ -> {}
             case PolicyAction.CancelAttempt(int searchId, NodeAddress node) ->
                 searchesById.get(searchId).requests.remove(node).cancelRequest();
             case PolicyAction.SetTimer(int searchId, long dueMillis) -> {
@@ -180,21 +181,21 @@ final class SimulatedDevice {
                     }
                 });
             }
-            case PolicyAction.ReportNoSigner _ -> learnTime();
+            case PolicyAction.ReportNoSigner _ -> {
+                // A client that lists a shield has no fallback.
+                knowsTime = fleet.shields.isEmpty();
+                resumeAcceptances();
+            }
             case PolicyAction.FailSearch(int searchId) ->
                 searchesById.remove(searchId).callback.accept(null);
             case PolicyAction.StartProbe(NodeAddress node) -> startProbe(fleet.getNode(node), false);
-            case PolicyAction.SendTailProbe(NodeAddress node) ->
-                sendRequest(
-                        fleet.getNode(node),
-                        new Request(Route.PROBE, _ -> {}),
-                        fleet.parameters.attemptTimeoutMillis());
         }
     }
 
-    private void startAttempt(int searchId, SimulatedNode node, long timeoutMillis, boolean needsPreflight) {
+    private void startAttempt(int searchId, SimulatedNode node, boolean needsPreflight) {
         RunningSearch search = searchesById.get(searchId);
         fleet.originRequestCount += node.isOrigin ? 1 : 0;
+        fleet.lookupAttemptCount += search.route == Route.LOOKUP ? 1 : 0;
         if (timeRequestNodes != null && search.route == Route.TIME) {
             timeRequestNodes.add(node);
         }
@@ -207,15 +208,16 @@ final class SimulatedDevice {
             } else if (search.route == Route.TIME) {
                 endSearch(searchId, new PolicyEvent.Accepted(searchId, node.address, 0), node);
             } else {
-                if (search.requests.get(node.address).hasAttachedProof) {
+                Request answered = search.requests.get(node.address);
+                if (answered.hasAttachedProof) {
                     learnTime();
                     endSearch(timeSearchId, new PolicyEvent.Cancelled(timeSearchId), null);
                 }
-                verifyAnswer(searchId, node);
+                verifyAnswer(searchId, node, answered.queueMillis);
             }
         });
         if (search.route == Route.LOOKUP) {
-            request.onResponseStarted = () -> dispatchEvent(new PolicyEvent.ResponseStarted(searchId, node.address));
+            request.onProgress = () -> dispatchEvent(new PolicyEvent.Progressed(searchId, node.address));
             if (!fleet.hasBrowsers) {
                 request.onConnected = () -> dispatchEvent(new PolicyEvent.Connected(searchId, node.address));
             }
@@ -223,7 +225,7 @@ final class SimulatedDevice {
         request.carriesNonce = !knowsTime;
         Request firstRequest = needsPreflight ? createPreflight(searchId, node, request) : request;
         search.requests.put(node.address, firstRequest);
-        sendRequest(node, firstRequest, timeoutMillis);
+        sendRequest(node, firstRequest, search.route == Route.TIME ? TIME_TIMEOUT_MILLIS : Double.POSITIVE_INFINITY);
     }
 
     /** Any HTTP response to the preflight is followed by {@code lookup}. */
@@ -235,16 +237,18 @@ final class SimulatedDevice {
             }
             searchesById.get(searchId).requests.put(node.address, lookup);
             dispatchEvent(new PolicyEvent.Connected(searchId, node.address));
-            sendRequest(node, lookup, fleet.parameters.repeatTimeoutMillis());
+            sendRequest(node, lookup, Double.POSITIVE_INFINITY);
         });
     }
 
-    private void verifyAnswer(int searchId, SimulatedNode node) {
-        dispatchEvent(new PolicyEvent.Verified(searchId, node.address));
+    private void verifyAnswer(int searchId, SimulatedNode node, long queueMillis) {
+        dispatchEvent(new PolicyEvent.Verified(searchId, node.address, queueMillis));
         Runnable acceptance = () -> {
             double rootMillis = fleet.getRootMillis(node);
             double ageMillis = time.nowMillis - rootMillis;
-            if (fleet.overtakenShare > 0 && fleet.random.nextDouble() < fleet.overtakenShare) {
+            if (!knowsTime) {
+                dispatchEvent(new PolicyEvent.Failed(searchId, node.address, Failure.of(Failure.Kind.UNJUDGED)));
+            } else if (fleet.overtakenShare > 0 && fleet.random.nextDouble() < fleet.overtakenShare) {
                 dispatchEvent(new PolicyEvent.Overtaken(searchId, node.address));
             } else if (ageMillis <= MAX_ROOT_AGE_MILLIS) {
                 endSearch(searchId, new PolicyEvent.Accepted(searchId, node.address, (long) ageMillis), node);
@@ -303,7 +307,7 @@ final class SimulatedDevice {
         }
     }
 
-    private void sendRequest(SimulatedNode node, Request request, long timeoutMillis) {
+    private void sendRequest(SimulatedNode node, Request request, double timeoutMillis) {
         connections
                 .compute(
                         node,

@@ -8,7 +8,7 @@ import java.util.List;
 final class SimulatedDownlink {
     private static final int TICK_MILLIS = 50;
 
-    /** The headers are readable only when the first TLS record is complete. */
+    /** Bytes, also the headers, are readable only when their TLS record is complete. */
     private static final int RECORD_BYTES = 16_384;
 
     private static final class Transfer {
@@ -45,12 +45,12 @@ final class SimulatedDownlink {
         transfers.removeIf(transfer ->
                 transfer.receivedBytes >= answerBytes || (transfer.request.isDone && !completesAbortedTransfers));
         for (Transfer transfer : List.copyOf(transfers)) {
-            boolean hadHeaders = transfer.receivedBytes >= RECORD_BYTES;
+            int recordCount = (int) (transfer.receivedBytes / RECORD_BYTES);
             transfer.receivedBytes += bytesPerTick / transfers.size();
             if (transfer.receivedBytes >= answerBytes) {
                 transfer.onArrival.run();
-            } else if (!hadHeaders && transfer.receivedBytes >= RECORD_BYTES) {
-                transfer.request.reportProgress(transfer.request.onResponseStarted);
+            } else if ((int) (transfer.receivedBytes / RECORD_BYTES) > recordCount) {
+                transfer.request.reportProgress(transfer.request.onProgress);
             }
         }
         time.scheduleAction(TICK_MILLIS, this::advanceTransfers);

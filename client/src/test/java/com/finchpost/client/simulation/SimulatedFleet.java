@@ -9,8 +9,11 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.IntPredicate;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** The nodes and links of a simulation. The defaults are the reference network; set the fields before {@link #addNodes}. */
 final class SimulatedFleet {
@@ -18,6 +21,8 @@ final class SimulatedFleet {
 
     private static final int REMOTE_ROUND_TRIP_MILLIS = 150;
     private static final double ABSENCE_SHARE = 0.25;
+    private static final double WRONG_PRIOR_SHARE = 0.1;
+    private static final double HOLDOVER_MILLIS = 600_000;
     private static final int ABSENCE_BYTES = 1100;
     private static final int MIN_PAGE_BYTES = 11_500;
     private static final int MAX_PAGE_BYTES = 17_300;
@@ -28,6 +33,7 @@ final class SimulatedFleet {
     final EventQueue time = new EventQueue();
     final SplittableRandom random;
     final List<SimulatedNode> mirrors = new ArrayList<>();
+    final List<SimulatedNode> shields = new ArrayList<>();
     final List<SimulatedNode> origins = new ArrayList<>();
     private final Map<String, SimulatedNode> nodesByUrl = new HashMap<>();
     NodeDirectory directory;
@@ -52,8 +58,11 @@ final class SimulatedFleet {
     /** A browser completes the handshake of an aborted fetch, and keeps every connection. */
     boolean hasBrowsers;
 
-    /** False runs the policy without the scheduler that delays its timers. */
-    boolean hasScheduler = true;
+    /** Each region has a shield, which signs the time and can carry half of the region's peak. */
+    boolean hasShields;
+
+    /** Whether devices guess their region from a time zone, which is wrong for {@link #WRONG_PRIOR_SHARE} of them. */
+    boolean hasRegionPriors;
 
     /** Whether devices make the background requests of the key-epoch check. */
     boolean checksKeyEpochs;
@@ -71,9 +80,15 @@ final class SimulatedFleet {
     double lastSignedMillis = Double.POSITIVE_INFINITY;
 
     long connectCount;
+
+    /** The connections that have reached a mirror, unlike those to silent hosts. */
+    long reachedConnectCount;
+
     long handshakeCount;
     long requestCount;
     long originRequestCount;
+    long lookupAttemptCount;
+    long byteCount;
     long keyEpochRequestCount;
 
     SimulatedFleet(PolicyParameters parameters, long seed) {
@@ -81,9 +96,10 @@ final class SimulatedFleet {
         random = new SplittableRandom(seed);
     }
 
-    /** Gives the devices that are created from now on a browser's connections and parameters. */
+    /** Gives the devices that are created from now on a browser's connections, parameters and region prior. */
     void useBrowsers() {
         hasBrowsers = true;
+        hasRegionPriors = true;
         parameters = parameters.withValues(PolicyParameters.BROWSER_VALUES);
     }
 
@@ -110,14 +126,44 @@ final class SimulatedFleet {
         for (int index = 0; index < originCount; index++) {
             origins.add(new SimulatedNode(time, "o" + index, index % regionCount, 1, true));
         }
-        mirrors.forEach(node -> nodesByUrl.put(node.address.url(), node));
-        origins.forEach(node -> nodesByUrl.put(node.address.url(), node));
-        directory = new NodeDirectory(listAddresses(origins), listAddresses(mirrors));
+        for (int index = 0; index < regionCount && hasShields; index++) {
+            shields.add(new SimulatedNode(time, "s" + index, index, 0, false));
+            shields.getLast().isShield = true;
+        }
+        Stream.of(mirrors, shields, origins)
+                .flatMap(List::stream)
+                .forEach(node -> nodesByUrl.put(node.address.url(), node));
+        directory = createDirectory(Set.of(), Map.of());
         return this;
+    }
+
+    NodeDirectory createDirectory(Set<String> inactiveUrls, Map<String, String> operatorsByUrl) {
+        return new NodeDirectory(
+                listAddresses(origins),
+                listAddresses(Stream.concat(mirrors.stream(), shields.stream()).toList()),
+                shields.stream().map(shield -> shield.address.url()).collect(Collectors.toSet()),
+                inactiveUrls,
+                operatorsByUrl);
+    }
+
+    String drawRegionPrior(int regionIndex) {
+        if (!hasRegionPriors) {
+            return null;
+        }
+        boolean isWrong = regionCount > 1 && random.nextDouble() < WRONG_PRIOR_SHARE;
+        return "r" + (regionIndex + (isWrong ? random.nextInt(1, regionCount) : 0)) % regionCount;
     }
 
     SimulatedNode getNode(NodeAddress address) {
         return nodesByUrl.get(address.url());
+    }
+
+    /** Changes the regions' mirrors and their shields. */
+    void setRegions(IntPredicate isRegionAffected, Behavior behavior) {
+        setMirrors(isRegionAffected, behavior);
+        shields.stream()
+                .filter(shield -> isRegionAffected.test(shield.regionIndex))
+                .forEach(shield -> shield.behavior = behavior);
     }
 
     void setMirrors(IntPredicate isRegionAffected, Behavior behavior) {
@@ -142,7 +188,14 @@ final class SimulatedFleet {
     }
 
     boolean isSigning() {
-        return lastSignedMillis > time.nowMillis;
+        return lastSignedMillis > time.nowMillis || !listSigningShields().isEmpty();
+    }
+
+    private List<SimulatedNode> listSigningShields() {
+        return shields.stream()
+                .filter(shield ->
+                        shield.behavior == Behavior.HONEST && time.nowMillis < lastSignedMillis + HOLDOVER_MILLIS)
+                .toList();
     }
 
     /** Makes each mirror's fault independent of what the clients have learned about it. */
@@ -155,9 +208,12 @@ final class SimulatedFleet {
 
     void resetCounters() {
         connectCount = 0;
+        reachedConnectCount = 0;
         handshakeCount = 0;
         requestCount = 0;
         originRequestCount = 0;
+        lookupAttemptCount = 0;
+        byteCount = 0;
         keyEpochRequestCount = 0;
     }
 
@@ -170,13 +226,14 @@ final class SimulatedFleet {
         return hasCloseRegions && distance <= 2 ? 20 + 40 * distance : REMOTE_ROUND_TRIP_MILLIS;
     }
 
-    /** Returns the round trip from {@code node} to the nearest origin node. */
+    /** Returns the round trip from {@code node} to the nearest signer. */
     double drawRelayMillis(SimulatedNode node) {
-        int roundTripMillis = origins.stream()
-                .mapToInt(origin -> getRoundTripMillis(node.regionIndex, origin.regionIndex))
+        int roundTripMillis = Stream.concat(
+                        listSigningShields().stream(), origins.stream().filter(_ -> lastSignedMillis > time.nowMillis))
+                .mapToInt(signer -> getRoundTripMillis(node.regionIndex, signer.regionIndex))
                 .min()
-                .orElseThrow();
-        return node.isOrigin ? 0 : drawExchangeMillis(1, roundTripMillis);
+                .orElse(REMOTE_ROUND_TRIP_MILLIS);
+        return node.isOrigin || node.isShield ? 0 : drawExchangeMillis(1, roundTripMillis);
     }
 
     double getRootMillis(SimulatedNode node) {
@@ -189,7 +246,7 @@ final class SimulatedFleet {
 
     /** Returns how long {@code node} waits for a holder. It hedges a forward that takes three round trips. */
     double drawForwardMillis(SimulatedNode node, int answerBytes) {
-        if (node.isOrigin || random.nextDouble() >= forwardedShare) {
+        if (node.isOrigin || node.isShield || random.nextDouble() >= forwardedShare) {
             return 0;
         }
         double slowMillis = random.nextDouble() < SLOW_HOLDER_SHARE ? random.nextInt(REMOTE_ROUND_TRIP_MILLIS) : 0;

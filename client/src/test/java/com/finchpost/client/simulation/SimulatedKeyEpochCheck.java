@@ -7,7 +7,7 @@ import java.util.function.Consumer;
 
 /**
  * The requests of one device's {@code KeyEpochMonitor}, which follow an accepted answer: to another mirror every 5 minutes,
- * and to a majority of the origin nodes in the course of a period. A model: the real class blocks threads.
+ * and to a majority of the origin nodes in the course of a period, or else to one shield. A model: the real class blocks threads.
  */
 final class SimulatedKeyEpochCheck {
     static final long REQUEST_TIMEOUT_MILLIS = 5_000;
@@ -35,6 +35,11 @@ final class SimulatedKeyEpochCheck {
     void startCheck(Optional<SimulatedNode> connectedMirror) {
         double nowMillis = fleet.time.nowMillis;
         nextMirrorCheckMillis = nowMillis + MIN_INTERVAL_MILLIS;
+        if (!fleet.shields.isEmpty()) {
+            nextOriginCheckMillis = nextMirrorCheckMillis;
+            requestRoot(fleet.shields.get(fleet.random.nextInt(fleet.shields.size())));
+            return;
+        }
         requestRoot(connectedMirror.filter(_ -> !hasChecked).orElseGet(this::drawMirror));
         if (nowMillis >= nextOriginCheckMillis) {
             askOrigins(nowMillis);

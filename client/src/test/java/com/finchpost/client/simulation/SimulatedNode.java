@@ -1,5 +1,6 @@
 package com.finchpost.client.simulation;
 
+import com.finchpost.protocol.QueueTime;
 import com.finchpost.protocol.directory.NodeAddress;
 
 /** A mirror or origin node. Its processor is a FIFO queue, with a simplified form of the real admission control. */
@@ -13,6 +14,15 @@ final class SimulatedNode {
             double millisPerKilobyte = 8 / megabitsPerSecond;
             return new Costs(
                     11 * millisPerKilobyte, millisPerKilobyte, 5.3 * millisPerKilobyte, 0.2 * millisPerKilobyte);
+        }
+
+        /** Returns the costs on a node that has {@code factor} times the capacity. */
+        Costs scaleCapacity(double factor) {
+            return new Costs(
+                    lookupMillis / factor,
+                    smallRequestMillis / factor,
+                    handshakeMillis / factor,
+                    refusalMillis / factor);
         }
 
         /** Assumes that connections are expensive, which is what makes an overload sustain itself. */
@@ -43,6 +53,7 @@ final class SimulatedNode {
     final NodeAddress address;
     final int regionIndex;
     final boolean isOrigin;
+    boolean isShield;
     Behavior behavior = Behavior.HONEST;
     double frozenMillis;
 
@@ -87,6 +98,10 @@ final class SimulatedNode {
         }
         nextHandshakeMillis = time.nowMillis + getDelayMillis() + HANDSHAKE_INTERVAL_MILLIS;
         return true;
+    }
+
+    long getReportedQueueMillis() {
+        return QueueTime.roundToMillis((long) (1e6 * getDelayMillis()));
     }
 
     private double getDelayMillis() {

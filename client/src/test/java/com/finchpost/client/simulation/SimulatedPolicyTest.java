@@ -98,7 +98,8 @@ class SimulatedPolicyTest {
         clients.offerTraffic(8_000);
         clients.measureTraffic(8_000);
         assertThat(clients.computeOriginShare()).isLessThan(0.7);
-        assertThat(clients.computePerLookup(fleet.connectCount)).isLessThan(1);
+        assertThat(clients.computePerLookup(fleet.connectCount)).isLessThan(1.5);
+        assertThat(clients.computePerLookup(fleet.reachedConnectCount)).isLessThan(0.6);
     }
 
     @ParameterizedTest
@@ -220,16 +221,16 @@ class SimulatedPolicyTest {
     void slowMirrorsTimeProofIsAwaited() {
         NodeDirectory directory = fleet.addNodes(175).directory;
         NodeAddress slowMirror = directory.getMirrors().getFirst();
-        var policy = new SelectionPolicy(PolicyParameters.DEFAULT, directory, "r0", null, 1, 0);
+        var policy = new SelectionPolicy(PolicyParameters.DEFAULT, directory, "r0", null, null, 1, 0);
         policy.handleEvent(new PolicyEvent.TimeSearchStarted(1), 0);
         List<PolicyAction> actions =
                 new ArrayList<>(policy.handleEvent(new PolicyEvent.ProofAwaited(1, slowMirror), 0));
-        actions.addAll(policy.handleEvent(new PolicyEvent.TimerFired(1), 600));
+        actions.addAll(policy.handleEvent(new PolicyEvent.TimerFired(1), 295));
         for (int index = 0; index < actions.size(); index++) {
             if (actions.get(index) instanceof PolicyAction.StartAttempt start
                     && !start.node().equals(slowMirror)) {
                 actions.addAll(policy.handleEvent(
-                        new PolicyEvent.Failed(1, start.node(), Failure.of(Failure.Kind.BUSY)), 600));
+                        new PolicyEvent.Failed(1, start.node(), Failure.of(Failure.Kind.BUSY)), 295));
             }
         }
         actions.addAll(policy.handleEvent(new PolicyEvent.TimerFired(1), 4_999));
@@ -262,7 +263,7 @@ class SimulatedPolicyTest {
     @Test
     void mirrorsThatRefuseTheTimeDoNotShortenTheWaitForTheOrigin() {
         NodeDirectory directory = fleet.addNodes(175).directory;
-        var policy = new SelectionPolicy(PolicyParameters.DEFAULT, directory, "r0", null, 1, 0);
+        var policy = new SelectionPolicy(PolicyParameters.DEFAULT, directory, "r0", null, null, 1, 0);
         policy.handleEvent(new PolicyEvent.TimeSearchStarted(1), 0);
         Queue<PolicyAction> actions = new ArrayDeque<>(policy.handleEvent(
                 new PolicyEvent.ProofAwaited(1, directory.getMirrors().getFirst()), 0));
@@ -405,21 +406,25 @@ class SimulatedPolicyTest {
     @Test
     void exhaustedLookupAsksARecoveredMirrorOnce() {
         fleet.regionCount = 1;
-        NodeAddress mirror = fleet.addNodes(1).mirrors.getFirst().address;
-        var directory = new NodeDirectory(List.of(), List.of(mirror));
-        var policy = new SelectionPolicy(PolicyParameters.DEFAULT, directory, "r0", null, 1, 0);
-        var failure = new PolicyEvent.Failed(1, mirror, Failure.of(Failure.Kind.UNREACHABLE));
-        policy.handleEvent(new PolicyEvent.LookupStarted(1), 0);
-        policy.handleEvent(failure, 1);
-        policy.handleEvent(new PolicyEvent.TimerFired(1), 4000);
-        policy.handleEvent(failure, 14_000);
-        policy.handleEvent(new PolicyEvent.LookupStarted(2), 14_100);
-        policy.handleEvent(new PolicyEvent.Accepted(2, mirror, 0), 14_200);
+        SimulatedNode mirror = isolateHonestMirror(fleet.addNodes(1), 0, Behavior.SILENT, 0);
+        SimulatedDevice device = createDevice("r0");
+        device.policy.setDirectory(new NodeDirectory(List.of(), List.of(mirror.address)));
+        assertThat(runLookup(device, 1000)).isEqualTo(mirror);
+        mirror.behavior = Behavior.REFUSING;
 
-        assertThat(policy.handleEvent(new PolicyEvent.TimerFired(1), 15_000))
-                .hasAtLeastOneElementOfType(PolicyAction.StartAttempt.class)
-                .doesNotContain(new PolicyAction.FailSearch(1));
-        assertThat(policy.handleEvent(failure, 15_100)).containsExactly(new PolicyAction.FailSearch(1));
+        // The mirror recovers during its last backoff, just before the lookup would fail.
+        fleet.time.scheduleAction(14_900, () -> mirror.behavior = Behavior.HONEST);
+        assertThat(runLookup(device, 16_000)).isEqualTo(mirror);
+
+        // The mirror drops the connection for one query, and answers all others.
+        mirror.behavior = Behavior.REFUSING;
+        List<SimulatedNode> winners = new ArrayList<>();
+        device.startLookup(600_000, winners::add);
+        device.holder = mirror;
+        for (int count = 0; count < 17; count++) {
+            assertThat(runLookup(device, 1000)).isEqualTo(mirror);
+        }
+        assertThat(winners).containsOnlyNulls();
     }
 
     @Test
@@ -454,7 +459,7 @@ class SimulatedPolicyTest {
         int attemptCount = device.askedNodes.size();
         device.askedNodes.removeAll(fleet.origins);
         int repeatCount = device.askedNodes.size() - new HashSet<>(device.askedNodes).size();
-        assertThat(repeatCount).isBetween(100, attemptCount / 4);
+        assertThat(repeatCount).isBetween(1, attemptCount / 4);
     }
 
     @ParameterizedTest

@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** The devices of a {@link SimulatedFleet}, which offer the reference traffic. */
 final class SimulatedPopulation {
@@ -38,6 +39,7 @@ final class SimulatedPopulation {
     private final EventQueue time;
     private boolean isMeasuring;
     private int pendingCount;
+    private double measuredMillis;
 
     /** Creates devices in the selected regions, each of which has then made five lookups. */
     SimulatedPopulation(SimulatedFleet fleet, IntPredicate hasClients, int clientCount) {
@@ -84,6 +86,7 @@ final class SimulatedPopulation {
 
     /** Replaces {@link #outcomes} and the fleet's counters with those of Poisson arrivals. */
     void measureTraffic(long durationMillis) {
+        measuredMillis = durationMillis;
         measureLookups(() -> offerTraffic(durationMillis));
     }
 
@@ -118,6 +121,24 @@ final class SimulatedPopulation {
 
     double computeOriginShare() {
         return computeShare(outcome -> outcome.winner() != null && outcome.winner().isOrigin);
+    }
+
+    double computeShieldShare() {
+        return computeShare(outcome -> outcome.winner() != null && outcome.winner().isShield);
+    }
+
+    /** Returns the lookups that a mirror or shield answered within 1 s, per second and per lookup that their capacity allows. */
+    double computeTimelyGoodputRatio() {
+        double capacityPerMilli = Stream.concat(fleet.mirrors.stream(), fleet.shields.stream())
+                .filter(node -> node.behavior == SimulatedNode.Behavior.HONEST)
+                .mapToDouble(node -> 1 / node.costs.lookupMillis())
+                .sum();
+        long timelyCount = outcomes.stream()
+                .filter(outcome -> outcome.waitMillis() <= 1000 && !outcome.winner().isOrigin)
+                .count();
+        return Double.isInfinite(capacityPerMilli)
+                ? Double.NaN
+                : (double) timelyCount / (capacityPerMilli * measuredMillis);
     }
 
     double computeRemoteShare() {

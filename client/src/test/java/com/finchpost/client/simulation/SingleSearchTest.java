@@ -44,8 +44,7 @@ class SingleSearchTest {
         startFleet(175, Behavior.SILENT, Behavior.SILENT);
         SimulatedNode honest = fleet.mirrors.getLast();
         honest.behavior = Behavior.HONEST;
-        device.policy.setDirectory(new NodeDirectory(
-                fleet.directory.getOrigins(), fleet.directory.getMirrors(), Set.of(honest.address.url()), Map.of()));
+        device.policy.setDirectory(fleet.createDirectory(Set.of(honest.address.url()), Map.of()));
 
         assertThat(runLookup(75_000)).isEqualTo(honest);
     }
@@ -81,18 +80,16 @@ class SingleSearchTest {
         assertThat(fleet.origins).allMatch(node -> Collections.frequency(device.askedNodes, node) >= 2);
     }
 
-    /** Expected to fail: journal/bugs/starved-client-fails-lookups.md. */
     @Test
     void mirrorThatRecoversWhileTheTimersAreDelayedIsAskedAgain() {
         startFleet(1, Behavior.REFUSING, Behavior.REFUSING);
         SimulatedNode recovering = fleet.mirrors.getFirst();
-        device.policy.setDirectory(new NodeDirectory(
-                fleet.directory.getOrigins().subList(0, 3), List.of(recovering.address), Set.of(), Map.of()));
+        device.policy.setDirectory(
+                new NodeDirectory(fleet.directory.getOrigins().subList(0, 3), List.of(recovering.address)));
         fleet.time.scheduleAction(6_000, () -> device.timerDelayMillis = 9_000);
         fleet.time.scheduleAction(8_000, () -> recovering.behavior = Behavior.HONEST);
 
-        SimulatedNode winner = runLookup(60_000);
-        assertThatThrownBy(() -> assertThat(winner).isEqualTo(recovering)).isInstanceOf(AssertionError.class);
+        assertThat(runLookup(60_000)).isEqualTo(recovering);
     }
 
     @Test
@@ -144,6 +141,17 @@ class SingleSearchTest {
 
         SimulatedNode winner = runLookup(60_000);
         assertThatThrownBy(() -> assertThat(winner).isNotNull()).isInstanceOf(AssertionError.class);
+    }
+
+    @Test
+    void downloadThatMakesProgressNeverTimesOut() {
+        fleet.downlink = new SimulatedDownlink(fleet.time, 64, 900_000);
+        startFleet(1, Behavior.HONEST, Behavior.SILENT);
+        SimulatedNode mirror = fleet.mirrors.getFirst();
+        device.policy.setDirectory(new NodeDirectory(List.of(), List.of(mirror.address)));
+
+        assertThat(runLookup(115_000)).isEqualTo(mirror);
+        assertThat(device.askedNodes).hasSize(1);
     }
 
     @Test
@@ -280,17 +288,7 @@ class SingleSearchTest {
 
     @Test
     void refusedLookupsLimitTheirRequestsToASilentOriginAndStillFail() {
-        fleet.hasScheduler = false;
         assertThat(runRefusedLookupsBesideNewOnes()).hasSize(500).containsOnlyNulls();
-    }
-
-    /** Expected to fail: journal/simulated-scheduler.md. */
-    @Test
-    void refusedLookupsFailAsSoonWhenTheSchedulerDelaysTheirTimers() {
-        List<SimulatedNode> winners = runRefusedLookupsBesideNewOnes();
-
-        assertThat(winners).containsOnlyNulls();
-        assertThatThrownBy(() -> assertThat(winners).hasSize(500)).isInstanceOf(AssertionError.class);
     }
 
     /** Returns the winners of the lookups that have ended after 70 s. */
@@ -321,7 +319,7 @@ class SingleSearchTest {
 
     @ParameterizedTest
     @CsvSource({"HONEST", "BUSY", "SILENT"})
-    void lookupWithDelayedTimersRetriesOnceBeforeItFails(Behavior finalBehavior) {
+    void pauseDoesNotCountTowardTheRetryDuration(Behavior finalBehavior) {
         startFleet(1, Behavior.BUSY, Behavior.REFUSING);
         SimulatedNode mirror = fleet.mirrors.getFirst();
         device.policy.setDirectory(new NodeDirectory(List.of(), List.of(mirror.address)));
@@ -330,9 +328,13 @@ class SingleSearchTest {
         fleet.time.advanceTime(35_000);
         device.timerDelayMillis = 30_000;
         fleet.time.advanceTime(10_000);
+        device.timerDelayMillis = 0;
         mirror.behavior = finalBehavior;
 
-        fleet.time.advanceTime(45_000);
+        // The lookup has 60 s, and the pause of 30 s. The timeout of a repeated attempt can add 20 s.
+        fleet.time.advanceTime(38_000);
+        assertThat(winners).hasSize(finalBehavior == Behavior.HONEST ? 1 : 0);
+        fleet.time.advanceTime(finalBehavior == Behavior.SILENT ? 28_000 : 8_000);
         assertThat(winners).containsExactly(finalBehavior == Behavior.HONEST ? mirror : null);
     }
 

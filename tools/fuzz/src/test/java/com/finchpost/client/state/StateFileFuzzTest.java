@@ -50,6 +50,7 @@ class StateFileFuzzTest {
                     PolicyParameters.DEFAULT,
                     nodes,
                     null,
+                    null,
                     store.getLegacySelection().toPolicyState(),
                     1,
                     0);

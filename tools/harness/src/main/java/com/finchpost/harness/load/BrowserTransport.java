@@ -128,6 +128,11 @@ public final class BrowserTransport implements HttpTransport, SimulatedClient.Id
                         request.progress().onResponseStarted();
                     }
                 }
+
+                @Override
+                public void onBodyReceived(int byteCount) {
+                    request.progress().onBodyReceived(byteCount);
+                }
             }));
             var _ = response.handle((value, failure) ->
                     failure == null ? result.complete(value) : result.completeExceptionally(failure));

@@ -1,0 +1,294 @@
+package com.finchpost.client.policy;
+
+import static java.util.Objects.requireNonNull;
+
+import com.finchpost.client.policy.Failure.Kind;
+import com.finchpost.protocol.directory.NodeAddress;
+import java.util.List;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** The rounds in which a lookup asks nodes. A round starts when the last one is late, or when all its attempts have failed. */
+final class LookupSchedule {
+    static final int FIRST_ROUND = 0;
+    static final int HEDGE_ROUND = 1;
+    static final int FAILOVER_ROUND = 2;
+
+    private static final int MAX_FAILOVER_WIDTH = 3;
+    private static final int MIN_SCAN_WIDTH = 2;
+
+    /** Lengthens and spreads the rounds of thousands of pending lookups. */
+    private static final long ROUND_MILLIS_PER_LOOKUP = 10;
+
+    private final PolicyContext context;
+    private final PolicyParameters parameters;
+    private final LatencyEstimator latency;
+    private final HealthTable table;
+    private final NodeSelector selector;
+    private final OriginSchedule origins;
+
+    /** The scan's attempts since the last answer. */
+    int scannedCount;
+
+    LookupSchedule(PolicyContext context, OriginSchedule origins) {
+        this.origins = origins;
+        this.context = context;
+        parameters = context.parameters;
+        latency = context.latency;
+        table = context.table;
+        selector = context.selector;
+    }
+
+    void startRound(Search search) {
+        int roundIndex = search.roundCount++;
+        long coldMillis = latency.getColdDelayMillis();
+        long delayMillis = Math.max(
+                Math.max(parameters.roundMillis(), coldMillis),
+                context.random.drawInteger(
+                        Math.min(ROUND_MILLIS_PER_LOOKUP * context.lookupCount, 2L * parameters.maxDelayMillis())));
+        if (roundIndex == FIRST_ROUND) {
+            delayMillis = startFirstRound(search);
+        } else if (roundIndex == HEDGE_ROUND) {
+            if (search.attemptsByUrl.isEmpty()) {
+                startRetries(search, 1, 0);
+            } else if (context.hasSpareCapacity() && !latency.isAway()) {
+                tryRetry(search, selector.selectProven(search));
+            }
+            delayMillis = coldMillis - latency.getWarmDelayMillis();
+        } else if (!awaitsDownloads(search)) {
+            if (roundIndex > FAILOVER_ROUND && isScanning(search)) {
+                startScanRound(search);
+            } else {
+                int maxWidth = roundIndex == FAILOVER_ROUND ? MAX_FAILOVER_WIDTH : parameters.distantWidth();
+                // The region may be lost, unless one of its mirrors has responded.
+                int nearbyCount = roundIndex % 2 == 0 || search.responderRegion != null ? 1 : 0;
+                startRetries(search, nearbyCount, Math.min(maxWidth, parameters.distantWidth()) + 1 - nearbyCount);
+            }
+        }
+        origins.askIfDue(search, awaitsDownloads(search));
+        // An overloaded node's answer or refusal comes late, and another request would not speed it up.
+        search.roundDueMillis = context.nowMillis
+                + Math.max(delayMillis, context.breaker.isOverloaded() ? parameters.roundMillis() : 0);
+    }
+
+    /**
+     * Returns whether enough downloads are pending to fill a slow link. Mirrors that stall look the same, so this holds for at
+     * most a third of the time without an answer.
+     */
+    boolean isCongested(Search search) {
+        long periodMillis = 2L * parameters.scanDelayMillis();
+        long downloadCount = search.attemptsByUrl.values().stream()
+                .filter(attempt -> attempt.isResponding && !attempt.isVerified())
+                .count();
+        return (downloadCount >= parameters.maxDownloadCount() || search.hasExclusiveAttempt())
+                && context.computeStallMillis(search) % (3 * periodMillis) < periodMillis;
+    }
+
+    /** A browser cannot stop a download, so it starts no more. Other clients wait only after they have stopped all but one. */
+    private boolean awaitsDownloads(Search search) {
+        return (parameters.preflightThreshold() > 0 || search.hasExclusiveAttempt()) && isCongested(search);
+    }
+
+    boolean isScanning(Search search) {
+        return context.computeStallMillis(search) >= computeScanDelayMillis();
+    }
+
+    /**
+     * Before an exhausted lookup fails, it asks its best mirror once more, whose backoff may have hidden a recovery. Returns
+     * whether that attempt is still to come or pending.
+     */
+    boolean advanceFinalAttempt(Search search) {
+        search.roundDueMillis = context.nowMillis + parameters.roundMillis();
+        if (search.finalNode != null) {
+            return search.isPending(search.finalNode);
+        }
+        NodeAddress node = context.listPreferred().stream()
+                .filter(preferred -> !context.directory.isOrigin(preferred))
+                .findFirst()
+                .orElse(null);
+        if (node != null && (search.isPending(node) || selector.hasFreeSlot(node))) {
+            search.finalNode = node;
+            startIfPresent(search, search.isPending(node) ? null : node);
+        }
+        return node != null;
+    }
+
+    /** Returns the delay before the next round. The first attempt needs no tokens. */
+    private long startFirstRound(Search search) {
+        List<NodeAddress> preferred = context.listPreferred().stream()
+                .filter(node -> !context.directory.isOrigin(node) || table.isEligible(node))
+                .toList();
+        NodeAddress first =
+                preferred.stream().filter(table::isHealthy).findFirst().orElse(null);
+        if (first == null && context.breaker.isOverloaded()) {
+            // A busy node can refuse a request more cheaply than a handshake.
+            first = table.listConnected().stream()
+                    .filter(node -> !context.directory.isOrigin(node) && !table.isDemoted(node))
+                    .findFirst()
+                    .orElse(null);
+        }
+        if (first == null) {
+            first = preferred.isEmpty() ? selector.selectNearby(search) : preferred.getFirst();
+        }
+        if (first == null) {
+            first = selector.selectMirror(latency.getSearchRegion(), _ -> true);
+        }
+        if (first != null) {
+            context.startAttempt(search, first);
+            if (table.isConnected(first)) {
+                search.roundCount = context.directory.isOrigin(first) ? FAILOVER_ROUND : HEDGE_ROUND;
+                return latency.getWarmDelayMillis();
+            }
+        }
+        // A mirror may have gone offline since its connection closed, so the hedges do not wait.
+        search.roundCount = FAILOVER_ROUND;
+        if (latency.getSearchRegion() == null) {
+            raceRegions(search);
+        } else {
+            for (int count = 1; count < parameters.coldWidth() && context.hasSpareCapacity(); count++) {
+                tryRetry(search, selector.selectNearby(search));
+            }
+        }
+        return latency.getColdDelayMillis();
+    }
+
+    /** The first connection of the race shows the nearest region. Concurrent lookups join these connections. */
+    private void raceRegions(Search search) {
+        for (int count = 1; count <= parameters.raceWidth(); count++) {
+            for (String region : context.directory.getRegions()) {
+                long pendingCount = search.attemptsByUrl.values().stream()
+                        .filter(attempt -> attempt.node.region().equals(region))
+                        .count();
+                NodeAddress mirror = pendingCount < count ? selector.selectIn(search, region) : null;
+                if (mirror == null || !mirror.region().equals(region) || !context.budget.allowsConnectionStart()) {
+                    continue;
+                }
+                if (context.lookupCount == 1 && context.stallMillis == 0) {
+                    context.startAttempt(search, mirror);
+                } else {
+                    tryRetry(search, mirror);
+                }
+            }
+        }
+    }
+
+    /** A wide round finds a working mirror behind silent ones sooner, but after a refusal it would add to an overload. */
+    private void startRetries(Search search, int nearbyCount, int distantCount) {
+        if (search.refusedRound > 0 || context.breaker.isOverloaded()) {
+            startSingleRetry(search);
+            return;
+        }
+        int earlierCount = search.attemptCount;
+        tryRetry(search, selector.selectProven(search));
+        if (distantCount > 0) {
+            tryRetry(search, selector.selectShield(search));
+        }
+        for (int count = 0; count < distantCount + nearbyCount; count++) {
+            NodeAddress mirror = selector.selectRepeat(search, search.attemptCount);
+            if (mirror == null) {
+                mirror = count < distantCount ? selector.selectDistant(search) : selector.selectNearby(search);
+            }
+            if (!tryRetry(search, mirror)) {
+                break;
+            }
+        }
+        if (search.attemptCount == earlierCount) {
+            tryRetry(search, selector.selectAny(search));
+        }
+    }
+
+    private void startSingleRetry(Search search) {
+        // After one standby, and while the breaker allows few retries, they go beyond the mirrors that are known to be
+        // overloaded.
+        NodeAddress known = selector.selectProven(search);
+        boolean isKnownTurn = known != null
+                && !context.breaker.isOpen()
+                && (search.attemptCount < 2 || context.table.getHealth(known).answeredMillis > search.startMillis);
+        NodeAddress node = isKnownTurn ? known : null;
+        if (node == null && (search.roundCount <= FAILOVER_ROUND + 1 || search.roundCount % 2 == 1)) {
+            node = selector.selectShield(search);
+        }
+        if (node == null) {
+            node = selector.selectRepeat(search, search.attemptCount);
+        }
+        if (node == null) {
+            // Other regions may be silent, and one refusal does not show that the whole region is busy.
+            boolean isNearbyTurn = search.roundCount % 2 == 0
+                    || search.attemptsByUrl.values().stream()
+                                            .filter(attempt -> attempt.isFailover)
+                                            .count()
+                                    % 3
+                            != 0;
+            node = isNearbyTurn && !context.breaker.isOpen()
+                    ? selector.selectNearby(search)
+                    : selector.selectDistant(search);
+        }
+        node = node != null ? node : selector.selectAny(search);
+        if (node != null && tryRetry(search, node)) {
+            requireNonNull(search.attemptsByUrl.get(node.url())).isFailover = !isKnownTurn;
+        }
+    }
+
+    /**
+     * A scan needs no tokens, because one honest mirror must suffice. Its rate doubles until the connection limit applies, and
+     * slowly if the network may be overloaded. A mirror whose answer was unacceptable, as all are in a long origin outage, is
+     * asked again only at the minimum width, unless the caller has waited for {@code scanDelayMillis}.
+     */
+    private void startScanRound(Search search) {
+        long doublingMillis =
+                Math.max(parameters.roundMillis(), (computeScanDelayMillis() - parameters.scanDelayMillis()) / 4);
+        long doublingCount = (context.computeStallMillis(search) - computeScanDelayMillis()) / doublingMillis;
+        long allowedCount = ((long) parameters.distantWidth() << Math.min(doublingCount, 20)) - scannedCount;
+        if (allowedCount <= 0) {
+            return;
+        }
+        int earlierCount = search.attemptCount;
+        startIfPresent(search, selector.selectProven(search));
+        startIfPresent(search, selector.selectShield(search));
+        startIfPresent(search, selector.selectRepeat(search, search.roundCount));
+        int width = (int) Math.min(allowedCount, context.budget.countScanConnections());
+        if (width > 0) {
+            boolean isLongLookup = context.nowMillis - search.startMillis >= parameters.scanDelayMillis();
+            Predicate<NodeAddress> isDue = node -> {
+                NodeHealth health = table.getHealth(node);
+                return context.nowMillis - health.attemptedMillis >= parameters.scanDelayMillis()
+                        && (isLongLookup
+                                || (health.failureKind != Kind.REJECTED && health.failureKind != Kind.UNJUDGED))
+                        && selector.isCandidate(search, node);
+            };
+            table.listLeastRecent(context.directory.getMirrors(), isDue, search, width)
+                    .forEach(mirror -> context.startAttempt(search, mirror));
+            table.advanceScanIndex();
+        }
+        for (int count = search.attemptCount - earlierCount;
+                count < Math.min(width, Math.ceilDiv(MIN_SCAN_WIDTH - search.roundCount % 2, context.lookupCount));
+                count++) {
+            startIfPresent(search, selector.selectAny(search));
+        }
+        scannedCount += search.attemptCount - earlierCount;
+    }
+
+    private long computeScanDelayMillis() {
+        return Math.max(
+                parameters.scanDelayMillis(), context.breaker.wasRecentlyRefused() ? parameters.overloadMillis() : 0);
+    }
+
+    private void startIfPresent(Search search, @Nullable NodeAddress node) {
+        if (node != null) {
+            context.startAttempt(search, node);
+        }
+    }
+
+    private boolean tryRetry(Search search, @Nullable NodeAddress node) {
+        // Waiting for a handshake that a concurrent lookup has started costs no tokens.
+        if (node == null
+                || !context.breaker.allowsRetry(search)
+                || !(context.budget.isConnecting(node)
+                        || context.budget.trySpendTokens(context.needsConnection(node)))) {
+            return false;
+        }
+        context.breaker.recordRetry();
+        context.startAttempt(search, node);
+        return true;
+    }
+}

@@ -1,0 +1,284 @@
+import type { NodeFilter } from './health-table.js';
+import type { NodeEntry } from './node-directory.js';
+import type { OriginSchedule } from './origin-schedule.js';
+import type { PolicyContext } from './policy-context.js';
+import type { Attempt, Search } from './search.js';
+
+const FIRST_ROUND = 0;
+export const HEDGE_ROUND = 1;
+export const FAILOVER_ROUND = 2;
+const MAX_FAILOVER_WIDTH = 3;
+const MIN_SCAN_WIDTH = 2;
+/** Lengthens and spreads the rounds of thousands of pending lookups. */
+const ROUND_MILLIS_PER_LOOKUP = 10;
+
+/** The rounds in which a lookup asks nodes. A round starts when the last one is late, or when all its attempts have failed. */
+export class LookupSchedule {
+  /** The scan's attempts since the last answer. */
+  scannedCount = 0;
+
+  constructor(
+    private readonly context: PolicyContext,
+    private readonly origins: OriginSchedule,
+  ) {}
+
+  startRound(search: Search): void {
+    const { context } = this;
+    const { breaker, latency, parameters, random, selector } = context;
+    const roundIndex = search.roundCount++;
+    const coldMillis = latency.getColdDelayMillis();
+    let delayMillis = Math.max(
+      parameters.roundMillis,
+      coldMillis,
+      random.drawInteger(
+        Math.min(ROUND_MILLIS_PER_LOOKUP * context.lookupCount, 2 * parameters.maxDelayMillis),
+      ),
+    );
+    if (roundIndex === FIRST_ROUND) {
+      delayMillis = this.#startFirstRound(search);
+    } else if (roundIndex === HEDGE_ROUND) {
+      if (search.attemptsByUrl.size === 0) this.#startRetries(search, 1, 0);
+      else if (context.hasSpareCapacity() && !latency.isAway())
+        this.#tryRetry(search, selector.selectProven(search));
+      delayMillis = coldMillis - latency.getWarmDelayMillis();
+    } else if (!this.#awaitsDownloads(search)) {
+      if (roundIndex > FAILOVER_ROUND && this.isScanning(search)) {
+        this.#startScanRound(search);
+      } else {
+        const maxWidth = roundIndex === FAILOVER_ROUND ? MAX_FAILOVER_WIDTH : Infinity;
+        // The region may be lost, unless one of its mirrors has responded.
+        const nearbyCount = roundIndex % 2 === 0 || search.responderRegion !== undefined ? 1 : 0;
+        this.#startRetries(
+          search,
+          nearbyCount,
+          Math.min(maxWidth, parameters.distantWidth) + 1 - nearbyCount,
+        );
+      }
+    }
+    this.origins.askIfDue(search, this.#awaitsDownloads(search));
+    // An overloaded node's answer or refusal comes late, and another request would not speed it up.
+    search.roundDueMillis =
+      context.nowMillis +
+      Math.max(delayMillis, breaker.isOverloaded() ? parameters.roundMillis : 0);
+  }
+
+  /**
+   * Whether enough downloads are pending to fill a slow link. Mirrors that stall look the same, so
+   * this holds for at most a third of the time without an answer.
+   */
+  isCongested(search: Search): boolean {
+    const { scanDelayMillis, maxDownloadCount } = this.context.parameters;
+    const periodMillis = 2 * scanDelayMillis;
+    const downloads = search
+      .listAttempts()
+      .filter(({ isResponding, verified }) => isResponding && !verified);
+    return (
+      (downloads.length >= maxDownloadCount || search.hasExclusiveAttempt()) &&
+      this.context.computeStallMillis(search) % (3 * periodMillis) < periodMillis
+    );
+  }
+
+  isScanning(search: Search): boolean {
+    return this.context.computeStallMillis(search) >= this.#computeScanDelayMillis();
+  }
+
+  /**
+   * Before an exhausted lookup fails, it asks its best mirror once more, whose backoff may have
+   * hidden a recovery. Returns whether that attempt is still to come or pending.
+   */
+  advanceFinalAttempt(search: Search): boolean {
+    const { context } = this;
+    search.roundDueMillis = context.nowMillis + context.parameters.roundMillis;
+    if (search.finalNode) return search.isPending(search.finalNode);
+    const node = context
+      .listPreferred()
+      .find((preferred) => !context.directory.isOrigin(preferred));
+    if (node && (search.isPending(node) || context.selector.hasFreeSlot(node))) {
+      search.finalNode = node;
+      if (!search.isPending(node)) context.startAttempt(search, node);
+    }
+    return !!node;
+  }
+
+  /** A browser cannot stop a download, so it starts no more. Other clients wait only after they have stopped all but one. */
+  #awaitsDownloads(search: Search): boolean {
+    return (
+      (this.context.parameters.preflightThreshold > 0 || search.hasExclusiveAttempt()) &&
+      this.isCongested(search)
+    );
+  }
+
+  /** Returns the delay before the next round. The first attempt needs no tokens. */
+  #startFirstRound(search: Search): number {
+    const { context } = this;
+    const { breaker, directory, latency, parameters, selector, table } = context;
+    const preferred = context
+      .listPreferred()
+      .filter((node) => !directory.isOrigin(node) || table.isEligible(node));
+    let first = preferred.find((node) => table.isHealthy(node));
+    if (!first && breaker.isOverloaded()) {
+      // A busy node can refuse a request more cheaply than a handshake.
+      first = table
+        .listConnected()
+        .find((node) => !directory.isOrigin(node) && !table.isDemoted(node));
+    }
+    first ??=
+      preferred[0] ??
+      selector.selectNearby(search) ??
+      selector.selectMirror(latency.getSearchRegion(), () => true);
+    this.#startIfPresent(search, first);
+    if (first && table.isConnected(first)) {
+      search.roundCount = directory.isOrigin(first) ? FAILOVER_ROUND : HEDGE_ROUND;
+      return latency.getWarmDelayMillis();
+    }
+    // A mirror may have gone offline since its connection closed, so the hedges do not wait.
+    search.roundCount = FAILOVER_ROUND;
+    if (latency.getSearchRegion() === undefined) {
+      this.#raceRegions(search);
+    } else {
+      for (let count = 1; count < parameters.coldWidth && context.hasSpareCapacity(); count++) {
+        this.#tryRetry(search, selector.selectNearby(search));
+      }
+    }
+    return latency.getColdDelayMillis();
+  }
+
+  /** The first connection of the race shows the nearest region. Concurrent lookups join these connections. */
+  #raceRegions(search: Search): void {
+    const { context } = this;
+    for (let count = 1; count <= context.parameters.raceWidth; count++) {
+      for (const region of context.directory.regions) {
+        const pendingCount = search
+          .listAttempts()
+          .filter(({ node }) => node.region === region).length;
+        const mirror = pendingCount < count ? context.selector.selectIn(search, region) : undefined;
+        if (mirror?.region !== region || !context.budget.allowsConnectionStart()) continue;
+        if (context.lookupCount === 1 && context.stallMillis === 0)
+          context.startAttempt(search, mirror);
+        else this.#tryRetry(search, mirror);
+      }
+    }
+  }
+
+  /** A wide round finds a working mirror behind silent ones sooner, but after a refusal it would add to an overload. */
+  #startRetries(search: Search, nearbyCount: number, distantCount: number): void {
+    const { breaker, selector } = this.context;
+    if (search.refusedRound > 0 || breaker.isOverloaded()) {
+      this.#startSingleRetry(search);
+      return;
+    }
+    const earlierCount = search.attemptCount;
+    this.#tryRetry(search, selector.selectProven(search));
+    if (distantCount > 0) this.#tryRetry(search, selector.selectShield(search));
+    for (let count = 0; count < distantCount + nearbyCount; count++) {
+      const mirror =
+        selector.selectRepeat(search, search.attemptCount) ??
+        (count < distantCount ? selector.selectDistant(search) : selector.selectNearby(search));
+      if (!this.#tryRetry(search, mirror)) break;
+    }
+    if (search.attemptCount === earlierCount) this.#tryRetry(search, selector.selectAny(search));
+  }
+
+  #startSingleRetry(search: Search): void {
+    const { breaker, selector, table } = this.context;
+    // After one standby, and while the breaker allows few retries, they go beyond the mirrors that are known to be overloaded.
+    const known = selector.selectProven(search);
+    const isKnownTurn =
+      !!known &&
+      !breaker.isOpen() &&
+      (search.attemptCount < 2 || table.getHealth(known).answeredMillis > search.startMillis);
+    let node = isKnownTurn ? known : undefined;
+    if (search.roundCount <= FAILOVER_ROUND + 1 || search.roundCount % 2 === 1)
+      node ??= selector.selectShield(search);
+    node ??= selector.selectRepeat(search, search.attemptCount);
+    // Other regions may be silent, and one refusal does not show that the whole region is busy.
+    const isNearbyTurn =
+      search.roundCount % 2 === 0 ||
+      search.listAttempts().filter(({ isFailover }) => isFailover).length % 3 !== 0;
+    node ??=
+      isNearbyTurn && !breaker.isOpen()
+        ? selector.selectNearby(search)
+        : selector.selectDistant(search);
+    node ??= selector.selectAny(search);
+    if (node && this.#tryRetry(search, node)) {
+      (search.attemptsByUrl.get(node.url) as Attempt).isFailover = !isKnownTurn;
+    }
+  }
+
+  /**
+   * A scan needs no tokens, because one honest mirror must suffice. Its rate doubles until the
+   * connection limit applies, and slowly if the network may be overloaded. A mirror whose answer was
+   * unacceptable, as all are in a long origin outage, is asked again only at the minimum width,
+   * unless the caller has waited for `scanDelayMillis`.
+   */
+  #startScanRound(search: Search): void {
+    const { context } = this;
+    const { budget, directory, nowMillis, parameters, selector, table } = context;
+    const doublingMillis = Math.max(
+      parameters.roundMillis,
+      Math.floor((this.#computeScanDelayMillis() - parameters.scanDelayMillis) / 4),
+    );
+    const doublingCount = Math.floor(
+      (context.computeStallMillis(search) - this.#computeScanDelayMillis()) / doublingMillis,
+    );
+    const allowedCount =
+      parameters.distantWidth * 2 ** Math.min(doublingCount, 20) - this.scannedCount;
+    if (allowedCount <= 0) return;
+    const earlierCount = search.attemptCount;
+    this.#startIfPresent(search, selector.selectProven(search));
+    this.#startIfPresent(search, selector.selectShield(search));
+    this.#startIfPresent(search, selector.selectRepeat(search, search.roundCount));
+    const width = Math.min(allowedCount, budget.countScanConnections());
+    if (width > 0) {
+      const isLongLookup = nowMillis - search.startMillis >= parameters.scanDelayMillis;
+      const isDue: NodeFilter = (node) => {
+        const { attemptedMillis, failureKind } = table.getHealth(node);
+        return (
+          nowMillis - attemptedMillis >= parameters.scanDelayMillis &&
+          (isLongLookup || (failureKind !== 'rejected' && failureKind !== 'unjudged')) &&
+          selector.isCandidate(search, node)
+        );
+      };
+      for (const mirror of table.listLeastRecent(directory.mirrors, isDue, search, width))
+        context.startAttempt(search, mirror);
+      table.advanceScanIndex();
+    }
+    const minWidth = Math.min(
+      width,
+      Math.ceil((MIN_SCAN_WIDTH - (search.roundCount % 2)) / context.lookupCount),
+    );
+    for (let count = search.attemptCount - earlierCount; count < minWidth; count++) {
+      this.#startIfPresent(search, selector.selectAny(search));
+    }
+    this.scannedCount += search.attemptCount - earlierCount;
+  }
+
+  #computeScanDelayMillis(): number {
+    const { breaker, parameters } = this.context;
+    return Math.max(
+      parameters.scanDelayMillis,
+      breaker.wasRecentlyRefused() ? parameters.overloadMillis : 0,
+    );
+  }
+
+  #startIfPresent(search: Search, node: NodeEntry | undefined): void {
+    if (node) this.context.startAttempt(search, node);
+  }
+
+  #tryRetry(search: Search, node: NodeEntry | undefined): boolean {
+    const { context } = this;
+    // Waiting for a handshake that a concurrent lookup has started costs no tokens.
+    if (
+      !node ||
+      !context.breaker.allowsRetry(search) ||
+      !(
+        context.budget.isConnecting(node) ||
+        context.budget.trySpendTokens(context.needsConnection(node))
+      )
+    )
+      return false;
+    context.breaker.recordRetry();
+    context.startAttempt(search, node);
+    return true;
+  }
+}
