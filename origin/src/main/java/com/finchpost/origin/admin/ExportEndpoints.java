@@ -109,6 +109,9 @@ public final class ExportEndpoints {
             for (; bucket != null && rank < bucket.leafCount() && pageBytes < PAGE_BYTES; rank++) {
                 TrieLeaf leaf = TrieSearch.getLeaf(bucket, rank);
                 if (IndexKeys.isDerived(leaf.key().sortKey())) {
+                    // The summary's value can be stored between those of the preceding and the following leaves.
+                    readAdjacentLeaves(snapshot, leaves, records);
+                    leaves.clear();
                     var endKey = new RecordKey(leaf.key().partitionHash(), IndexKeys.DERIVED_END);
                     rank = TrieSearch.findRank(bucket, endKey) - 1;
                     continue;
@@ -116,13 +119,18 @@ public final class ExportEndpoints {
                 leaves.add(leaf);
                 pageBytes += RECORD_OVERHEAD_BYTES + leaf.key().sortKey().length() + leaf.valueLength();
             }
-            Multimaps.asMap(Multimaps.index(leaves, leaf -> leaf.key().partitionHash()))
-                    .forEach((hash, companyLeaves) -> readCompany(snapshot, hash, companyLeaves, records));
+            readAdjacentLeaves(snapshot, leaves, records);
             if (pageBytes >= PAGE_BYTES) {
                 return new RecordApi.ExportPage(records, ((long) bucketIndex << Integer.SIZE) + rank);
             }
         }
         return new RecordApi.ExportPage(records, END_CURSOR);
+    }
+
+    private static void readAdjacentLeaves(
+            StoreSnapshot snapshot, List<TrieLeaf> leaves, List<RecordApi.ExportedRecord> records) {
+            Multimaps.asMap(Multimaps.index(leaves, leaf -> leaf.key().partitionHash()))
+                    .forEach((hash, companyLeaves) -> readCompany(snapshot, hash, companyLeaves, records));
     }
 
     private static void readCompany(

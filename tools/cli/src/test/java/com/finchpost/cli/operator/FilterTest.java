@@ -41,7 +41,20 @@ class FilterTest {
                 .collect(Collectors.joining());
     }
 
-    /** Returns those reviews as one transaction. */
+    /** Returns records whose reviews, summary and score are each too long to be inlined in their leaves. */
+    private static String formatMultilingualRecords(String company) {
+        String text = "t".repeat(200);
+        return IntStream.range(100, 150)
+                        .mapToObj(id -> formatRecord(
+                                company,
+                                "review/" + id,
+                                "{\"rating\": %d, \"language\": \"a%c\", \"text\": \"%s\"}"
+                                        .formatted(1 + id % 5, 'a' + id / 5 % 10, text)))
+                        .collect(Collectors.joining())
+                + formatRecord(company, "score", "{\"rating\": 3, \"warning\": \"%s\"}".formatted(text));
+    }
+
+    /** Returns the reviews of {@link #formatReviews} as one transaction. */
     static String formatPuts(String company) {
         return formatEdit(IntStream.range(100, 130)
                 .mapToObj(id -> Operation.ofPut(company, "review/" + id, formatReview(id)))
@@ -77,7 +90,7 @@ class FilterTest {
     @BeforeAll
     static void startNetwork() throws Exception {
         origin = new OriginFixture(directory)
-                .startNetwork(formatReviews("read.test") + formatReviews("edit.test") + formatReviews("warn.test"));
+                .startNetwork(formatReviews("read.test") + formatReviews("edit.test") + formatReviews("warn.test") + formatMultilingualRecords("languages.test"));
     }
 
     @AfterAll
@@ -139,6 +152,12 @@ class FilterTest {
                 .containsExactlyElementsOf(formatReviews("read.test").lines().toList());
         assertThat(origin.runSuccessfully("diff", "--allow-any-value", origin.writeFile(export)))
                 .isEmpty();
+    }
+
+    @Test
+    void exportReadsTheValuesOnBothSidesOfALargeSummary() {
+        assertThat(origin.runSuccessfully("export").lines().filter(line -> line.contains("languages.test")))
+                .containsExactlyElementsOf(formatMultilingualRecords("languages.test").lines().toList());
     }
 
     @Test
