@@ -10,6 +10,11 @@ import com.finchpost.mirror.repair.TestMirror;
 import com.finchpost.mirror.storage.DeltaBatch;
 import com.finchpost.protocol.codec.ByteWriter;
 import com.finchpost.protocol.codec.Bytes;
+import com.finchpost.protocol.codec.Hash;
+import com.finchpost.protocol.company.CompanyKeys;
+import com.finchpost.protocol.index.IndexKeys;
+import com.finchpost.protocol.proof.KeyRange;
+import com.finchpost.protocol.proof.Query;
 import com.finchpost.protocol.tree.Mutation;
 import com.finchpost.protocol.tree.ShardSet;
 import com.finchpost.protocol.version.SignedRoot;
@@ -61,6 +66,25 @@ class RefreshTest extends FleetTestBase {
         mirror.replica().activate(recreation);
         assertThat(mirror.server().lookUpValue(SCORE_KEY)).isEqualTo("4@4");
         assertThat(holder.server().countRequests(SectionHandler.PATH)).isEqualTo(requestCount);
+    }
+
+    @Test
+    void firstPageWithCountsIsRefreshed() throws Exception {
+        Hash company = SCORE_KEY.partitionHash();
+        Query query = Query.of(
+                CompanyKeys.createScoreRange(company),
+                CompanyKeys.createReviewRange(company, CompanyKeys.DEFAULT_PAGE_SIZE),
+                KeyRange.ofPoint(IndexKeys.createSummaryKey(company)));
+        long writtenBytes = mirror.cache().getEntries().getWrittenBytes();
+        for (int count = 0; count < 3; count++) {
+            assertThat(mirror.server().sendLookup(query, "").join().status()).isEqualTo(200);
+        }
+        await().atMost(TIMEOUT).until(() -> mirror.cache().getEntries().getWrittenBytes() > writtenBytes);
+
+        publishMutation(TestOrigin.createPut(SCORE_KEY, "2"));
+
+        // The other section is the score's.
+        waitForRefreshCount(2);
     }
 
     @Test

@@ -53,8 +53,8 @@ final class SectionCache {
     private static final int OUTLINE = 2;
     private static final int SLICE_OUTLINE = 3;
 
-    /** A section of more ranges is not refreshed ahead. */
-    private static final int MAX_LISTED_RANGE_COUNT = 2;
+    /** The score, a page of reviews and their counts. A section of more ranges is not refreshed ahead. */
+    private static final int MAX_LISTED_RANGE_COUNT = 3;
 
     /** The copies of a value that are reachable at once while its section is encoded and compressed. */
     private static final long VALUE_COPY_COUNT = 5;
