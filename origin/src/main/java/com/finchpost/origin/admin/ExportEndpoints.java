@@ -129,8 +129,8 @@ public final class ExportEndpoints {
 
     private static void readAdjacentLeaves(
             StoreSnapshot snapshot, List<TrieLeaf> leaves, List<RecordApi.ExportedRecord> records) {
-            Multimaps.asMap(Multimaps.index(leaves, leaf -> leaf.key().partitionHash()))
-                    .forEach((hash, companyLeaves) -> readCompany(snapshot, hash, companyLeaves, records));
+        Multimaps.asMap(Multimaps.index(leaves, leaf -> leaf.key().partitionHash()))
+                .forEach((hash, companyLeaves) -> readCompany(snapshot, hash, companyLeaves, records));
     }
 
     private static void readCompany(

@@ -90,7 +90,10 @@ class FilterTest {
     @BeforeAll
     static void startNetwork() throws Exception {
         origin = new OriginFixture(directory)
-                .startNetwork(formatReviews("read.test") + formatReviews("edit.test") + formatReviews("warn.test") + formatMultilingualRecords("languages.test"));
+                .startNetwork(formatReviews("read.test")
+                        + formatReviews("edit.test")
+                        + formatReviews("warn.test")
+                        + formatMultilingualRecords("languages.test"));
     }
 
     @AfterAll
@@ -157,7 +160,8 @@ class FilterTest {
     @Test
     void exportReadsTheValuesOnBothSidesOfALargeSummary() {
         assertThat(origin.runSuccessfully("export").lines().filter(line -> line.contains("languages.test")))
-                .containsExactlyElementsOf(formatMultilingualRecords("languages.test").lines().toList());
+                .containsExactlyElementsOf(
+                        formatMultilingualRecords("languages.test").lines().toList());
     }
 
     @Test
