@@ -71,6 +71,18 @@ class OriginLoadTest {
                 .isLessThan(0.5);
     }
 
+    /** Expected to fail: journal/health-table.md. */
+    @Test
+    void noBrowserLookupFailsWhileOneRegionIsBusyWithoutShields() {
+        var fleet = new SimulatedFleet(PolicyParameters.DEFAULT, 1).modelOriginLoad();
+        fleet.useBrowsers();
+        fleet.forwardedShare = 0.28;
+        double failedShare = findScenario("region busy").run().apply(fleet).computeFailedShare();
+
+        assertThat(failedShare).isLessThan(0.005);
+        assertThatThrownBy(() -> assertThat(failedShare).isZero()).isInstanceOf(AssertionError.class);
+    }
+
     private static Scenario findScenario(String name) {
         return Scenario.ALL.stream()
                 .filter(scenario -> scenario.name().equals(name))
