@@ -112,7 +112,8 @@ describe('the extension', () => {
           faulty.releaseLookups();
           await waitUntil(async () => (await isCaught()) || (await listContents()).length > 1);
           honest.releaseLookups();
-          await badge.waitForText('.badge', /verified|Cannot verify/);
+          // The badge may say "Cannot verify" until the honest mirror's backoff has ended.
+          await badge.waitForText('.badge', /verified/);
           const answers = (await listContents()).filter(
             (text) => !/^(Checking|Cannot verify)/.test(text),
           );

@@ -259,6 +259,11 @@ class RestoreTest {
         origin.startNodes(spec);
         long takedownVersion = writeEdit("takedown", DELETE, ADMIN);
         awaitMirror("first", takedownVersion);
+        // The origin's restart can leave a gap in the feed. The mirror then serves the version before it has stored it.
+        Replica replica = mirrors.get("first").getReplica();
+        await().atMost(TIMEOUT)
+                .until(() ->
+                        replica.findCompleteManifest(getServedHeader("first").dataRoot()) != null);
         origin.stopNodes();
 
         assertThat(runCommand(CONFIRMED_RESTORE.replace("--backup @backup", "--archive @archive")))
