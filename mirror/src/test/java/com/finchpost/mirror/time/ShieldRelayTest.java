@@ -3,6 +3,7 @@ package com.finchpost.mirror.time;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
+import static org.junit.jupiter.api.Assertions.assertThrows;
 
 import com.finchpost.mirror.repair.FleetTestBase;
 import com.finchpost.mirror.repair.TestMirror;
@@ -21,6 +22,7 @@ import com.finchpost.replica.testing.TestOrigin;
 import com.finchpost.replica.testing.TestServer;
 import com.finchpost.replica.time.DelegationGrant;
 import com.finchpost.server.Handler;
+import com.finchpost.server.HttpException;
 import com.finchpost.server.Response;
 import com.finchpost.server.TrafficClass;
 import com.finchpost.transport.HttpResponse;
@@ -193,6 +195,23 @@ class ShieldRelayTest extends FleetTestBase {
             eclipsed.time().renewDelegation();
             return origin.getServer().countRequests(DelegationGrant.PATH) >= grantCount + 3;
         });
+    }
+
+    /** An expected failure of docs/known-issues.md: a refusal shows no key epoch. */
+    @Test
+    void compromisedOriginNodeStillRenewsAShieldThatTheOthersRefuse() throws Exception {
+        TestOrigin honest = closeAfterTest(new TestOrigin(directory.resolve("honest"), runtime));
+        serveGrants(honest, () -> {
+            throw new HttpException(403, "the shield is revoked");
+        });
+        addOriginEntry(honest);
+        TestMirror revoked = startShield("shield-revoked", "europe");
+        await().atMost(TIMEOUT).until(() -> {
+            revoked.time().renewDelegation();
+            return honest.getServer().countRequests(DelegationGrant.PATH) > 0;
+        });
+
+        assertThrows(AssertionError.class, () -> assertThatThrownBy(revoked.time()::serveConfirmedRoot));
     }
 
     private TestMirror startShield(String id, String region) throws Exception {
