@@ -39,6 +39,7 @@ Its reviews have no facets, and it sends no filtered query.
 
 In the second run, the wiped origin node needed 140 s to serve again and two wiped mirrors 70 and 78 s, against the checker's limit of 60 s. One lookup at a running origin node exceeded its timeout of 4 s.
 The origin node took 40 s to log its first line, 51 s to copy the checkpoint and 32 s to catch up. Another cluster of three nodes shared the four cores during exactly that time, so lack of CPU is the likely cause. It is not established.
+A third, short run was meant to repeat the wipe without that cluster. It ended after one cut link, without a violation, and before the wipe.
 
 Five earlier reproductions of consensus bugs still hold: a leader's truncation of its own log, a purge that stopped the leader, the feed's retention, two nodes' clock drift, and an unreachable watermark.
 The clock drift's first set-up timed out while about 20 processes shared the cores; it was run again.
