@@ -19,6 +19,7 @@ that time; [docs/performance.md](../docs/performance.md) has the current ones. [
 - [Extension design](extension-design.md)
 - [Where the extension's lookup spends its time](extension-lookup.md)
 - [Recognising shops](shop-detection.md)
+- [The extension's languages](extension-languages.md)
 - [A second verifier, in TypeScript](typescript-verifier.md)
 - [The client's time](time.md)
 - [Delegated time in the clients](delegated-time.md)

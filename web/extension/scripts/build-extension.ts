@@ -5,6 +5,7 @@ import { encodeCompactConfig, parseClientConfig } from '@finchpost/client';
 import { build } from 'esbuild';
 import { zipSync } from 'fflate';
 import { checkReviewLinks, type ReviewLinks } from '../src/review-links.js';
+import { getCataloguePath, LOCALES, serializeMessages } from './catalogues.js';
 import { createManifest, ICON_PATHS, type TargetBrowser } from './manifest.js';
 import { STYLE_PLUGIN } from './style-plugin.js';
 
@@ -38,7 +39,7 @@ export async function buildExtension(
   }
   if (browser === 'firefox')
     files['badge.html'] = await readFile(join(EXTENSION_DIRECTORY, 'src/content/badge.html'));
-  for (const path of Object.values(ICON_PATHS)) {
+  for (const path of [...Object.values(ICON_PATHS), ...LOCALES.map(getCataloguePath)]) {
     files[path] = await readFile(join(EXTENSION_DIRECTORY, path));
   }
 
@@ -79,6 +80,7 @@ async function bundleScripts(
     plugins: [STYLE_PLUGIN],
     define: {
       COMPACT_CONFIG: JSON.stringify(encodeCompactConfig(config)),
+      MESSAGES_BY_LOCALE: JSON.stringify(serializeMessages()),
       REVIEW_LINKS: JSON.stringify(options.reviewLinks ?? {}),
       STATE_DATABASE_NAME: JSON.stringify(`finchpost/${stateId}`),
       TARGET_BROWSER: JSON.stringify(browser),

@@ -27,10 +27,11 @@ export function createManifest(browser: TargetBrowser, isForWebStore: boolean): 
     manifest_version: 3,
     name: 'Finchpost',
     version: packageJson.version,
-    description: 'Company scores and reviews while you shop, verified on your device.',
+    description: '__MSG_extensionDescription__',
+    default_locale: 'en',
     icons: ICON_PATHS,
     action: {
-      default_title: 'Finchpost reviews',
+      default_title: '__MSG_reviewsTitle__',
       default_popup: 'popup.html',
       default_icon: ICON_PATHS,
     },

@@ -8,3 +8,5 @@ declare module '*.css' {
   const text: string;
   export default text;
 }
+/** Each locale's messages by name, as JSON text, so that a page parses at most one. */
+declare const MESSAGES_BY_LOCALE: { readonly en: string } & Readonly<Record<string, string>>;

@@ -1,11 +1,6 @@
 import assert from 'node:assert/strict';
 import { it } from 'node:test';
-import {
-  coversSubdomains,
-  formatCompactCount,
-  parseReview,
-  parseScore,
-} from '../src/ui/record-format.js';
+import { coversSubdomains, parseReview, parseScore } from '../src/ui/record-format.js';
 
 it('a value of an unexpected form is shown whole, as text', () => {
   for (const value of [
@@ -75,15 +70,4 @@ it('a member of the wrong type is left out', () => {
     rating: 0,
     reviewCount: undefined,
   });
-});
-
-it('a count is abbreviated without being overstated', () => {
-  assert.deepEqual([0, 999, 1000, 1290, 999_999, 2_300_000].map(formatCompactCount), [
-    '0',
-    '999',
-    '1K',
-    '1.2K',
-    '999K',
-    '2.3M',
-  ]);
 });

@@ -22,7 +22,8 @@ import {
   setChildren,
 } from '../ui/dom.js';
 import { formatHost } from '../ui/host-format.js';
-import { formatCompactCount, parseScore } from '../ui/record-format.js';
+import { formatCompactCount, formatDecimal, getMessage, loadMessages } from '../ui/localization.js';
+import { parseScore } from '../ui/record-format.js';
 import { ReviewPanel } from '../ui/review-panel.js';
 import { attachHost } from './badge-host.js';
 import {
@@ -62,6 +63,7 @@ export class Badge {
       isPaused: () => mode === 'on-click' && !this.#overlay?.isOpen,
     });
     this.#controller.start();
+    loadMessages();
     if (TARGET_BROWSER === 'chromium')
       this.#visibilityObserver.observe({ type: 'visibility-state' });
     this.#replaceOverlay();
@@ -131,7 +133,12 @@ class BadgeOverlay {
     );
     const overlay = (this.#overlay = createElement(
       'div',
-      { class: 'theme overlay', popover: 'manual', lang: 'en', 'data-corner': corner },
+      {
+        class: 'theme overlay',
+        popover: 'manual',
+        lang: getMessage('locale'),
+        'data-corner': corner,
+      },
       this.#button,
     ));
     overlay.addEventListener('keydown', (event) => {
@@ -192,24 +199,24 @@ class BadgeOverlay {
       createButton(
         { class: 'hide-site muted' },
         () => void getSiteHiddenSetting(this.host).writeValue(true),
-        'Hide on this site',
+        getMessage('hideOnSite'),
       ),
     );
     const element = createElement(
       'div',
-      { class: 'dialog', role: 'dialog', 'aria-label': 'Finchpost reviews' },
+      { class: 'dialog', role: 'dialog', 'aria-label': getMessage('reviewsTitle') },
       createHeader(
         createButton(
           {
             class: 'icon-button move',
-            'aria-label': 'Move to the next corner',
-            title: 'Move to the next corner',
+            'aria-label': getMessage('moveBadge'),
+            title: getMessage('moveBadge'),
           },
           () => void badgeCorner.writeValue(getNextCorner(this.corner)),
           createIcon('move'),
         ),
         createButton(
-          { class: 'icon-button close', 'aria-label': 'Close' },
+          { class: 'icon-button close', 'aria-label': getMessage('close') },
           () => this.#setOpen(false),
           createIcon('close'),
         ),
@@ -268,27 +275,27 @@ class BadgeOverlay {
 }
 
 function createStatus(state: ViewState): Child[] {
-  if (state.kind === 'idle') return ['Show reviews', createIcon('comment')];
-  if (state.kind === 'loading') return ['Checking', createIcon('spinner')];
-  if (state.kind === 'unavailable') return ['Cannot verify right now', createIcon('warning')];
-  if (isAbsence(state.answer)) return ['No reviews', createIcon('comment')];
+  if (state.kind === 'idle') return [getMessage('showReviews'), createIcon('comment')];
+  if (state.kind === 'loading') return [getMessage('checking'), createIcon('spinner')];
+  if (state.kind === 'unavailable') return [getMessage('cannotVerify'), createIcon('warning')];
+  if (isAbsence(state.answer)) return [getMessage('noReviews'), createIcon('comment')];
   const { rating, reviewCount, warning } = parseScore(state.answer.score);
   // A visible mark of verification beside the score would read as an endorsement of the company.
   const mark = [
-    warning && createHiddenLabel(', with a moderator’s warning'),
-    createHiddenLabel(', verified'),
+    warning && createHiddenLabel(getMessage('badgeWarningSuffix')),
+    createHiddenLabel(getMessage('badgeVerifiedSuffix')),
     createIcon(warning ? 'warning' : 'comment'),
   ];
-  if (rating === undefined) return ['Reviews', ...mark];
+  if (rating === undefined) return [getMessage('reviews'), ...mark];
   return [
-    createElement('span', { class: 'rating', 'aria-hidden': 'true' }, rating.toFixed(1)),
+    createElement('span', { class: 'rating', 'aria-hidden': 'true' }, formatDecimal(rating)),
     createStars(rating),
     reviewCount !== undefined &&
       createElement(
         'span',
         { class: 'muted' },
         formatCompactCount(reviewCount),
-        createHiddenLabel(' reviews'),
+        createHiddenLabel(getMessage('badgeReviewsSuffix')),
       ),
     ...mark,
   ];

@@ -1,30 +1,31 @@
 import type { AttemptFailure, TimeSource } from '@finchpost/client';
 import { type Diagnostics, requestDiagnostics } from '../messages.js';
 import { createElement, setChildren } from '../ui/dom.js';
+import { formatDecimal, getMessage, type MessageName } from '../ui/localization.js';
 
-const REASON_LABELS: Record<AttemptFailure['reason'], string> = {
-  malformed: 'Malformed answer',
-  wrong_network: 'Wrong network',
-  unknown_epoch: 'Unknown signing key',
-  old_epoch: 'Retired signing key',
-  bad_signature: 'Invalid signature',
-  bad_proof: 'Invalid proof',
-  bad_trust_chain: 'Invalid key change',
-  stale: 'Stale answer',
-  future: 'Future-dated answer',
-  rollback: 'Older version',
-  behind: 'Behind this browser',
-  unavailable: 'Unavailable',
-  unreachable: 'Unreachable',
-  timeout: 'Timeout',
-  clock: 'Device clock not confirmed',
+const REASON_LABELS: Record<AttemptFailure['reason'], MessageName> = {
+  malformed: 'reasonMalformed',
+  wrong_network: 'reasonWrongNetwork',
+  unknown_epoch: 'reasonUnknownEpoch',
+  old_epoch: 'reasonOldEpoch',
+  bad_signature: 'reasonBadSignature',
+  bad_proof: 'reasonBadProof',
+  bad_trust_chain: 'reasonBadTrustChain',
+  stale: 'reasonStale',
+  future: 'reasonFuture',
+  rollback: 'reasonRollback',
+  behind: 'reasonBehind',
+  unavailable: 'reasonUnavailable',
+  unreachable: 'reasonUnreachable',
+  timeout: 'reasonTimeout',
+  clock: 'reasonClock',
 };
 
-const TIME_SOURCE_LABELS: Record<TimeSource, string> = {
-  proof: 'Signed time proof',
-  delegated_proof: 'Time proof from a shield',
-  stored_proof: 'Stored time proof',
-  device_clock: 'Device clock (no time proof available)',
+const TIME_SOURCE_LABELS: Record<TimeSource, MessageName> = {
+  proof: 'timeSourceProof',
+  delegated_proof: 'timeSourceDelegatedProof',
+  stored_proof: 'timeSourceStoredProof',
+  device_clock: 'timeSourceDeviceClock',
 };
 
 export class DiagnosticsView {
@@ -34,34 +35,34 @@ export class DiagnosticsView {
     const { status, lastAnswer, lastError, failures } = await requestDiagnostics();
     setChildren(
       this.element,
-      lastError && createSection('Last lookup', { Error: lastError }),
+      lastError && createSection(getMessage('lastLookup'), { error: lastError }),
       lastAnswer &&
-        createSection('Last verified answer', {
-          Mirror: lastAnswer.nodeId,
-          Address: lastAnswer.url,
-          Version: lastAnswer.version,
-          Verification: `${lastAnswer.verificationMs.toFixed(1)} ms`,
-          'Time source': TIME_SOURCE_LABELS[lastAnswer.timeSource],
+        createSection(getMessage('lastAnswer'), {
+          mirror: lastAnswer.nodeId,
+          address: lastAnswer.url,
+          version: lastAnswer.version,
+          verification: `${formatDecimal(lastAnswer.verificationMs)} ms`,
+          timeSource: getMessage(TIME_SOURCE_LABELS[lastAnswer.timeSource]),
         }),
       status &&
-        createSection('Network', {
-          Name: status.networkId,
-          'Key epoch': status.keyEpoch,
-          'Version floor': status.floorVersion ?? 'None yet',
-          Region: status.region ?? 'Not known yet',
-          'Known mirrors': String(status.mirrorCount),
+        createSection(getMessage('network'), {
+          networkName: status.networkId,
+          keyEpoch: status.keyEpoch,
+          versionFloor: status.floorVersion ?? getMessage('noVersionFloor'),
+          region: status.region ?? getMessage('unknownRegion'),
+          knownMirrors: String(status.mirrorCount),
         }),
-      createElement('h2', {}, 'Rejected answers and failed requests'),
+      createElement('h2', {}, getMessage('failures')),
       failures.length > 0
         ? createElement('ol', { class: 'reviews' }, ...failures.map(createFailure))
-        : createElement('p', { class: 'empty muted' }, 'None since the browser started.'),
+        : createElement('p', { class: 'empty muted' }, getMessage('noFailures')),
     );
   }
 }
 
-function createSection(title: string, rows: Record<string, string>): HTMLElement {
+function createSection(title: string, rows: Partial<Record<MessageName, string>>): HTMLElement {
   const items = Object.entries(rows).flatMap(([term, value]) => [
-    createElement('dt', {}, term),
+    createElement('dt', {}, getMessage(term as MessageName)),
     createElement('dd', {}, value),
   ]);
   return createElement(
@@ -85,7 +86,12 @@ function createFailure({
       'div',
       { class: 'byline' },
       createElement('span', { class: 'author' }, nodeId),
-      createElement('span', { class: 'reason' }, REASON_LABELS[reason], count > 1 && ` ×${count}`),
+      createElement(
+        'span',
+        { class: 'reason' },
+        getMessage(REASON_LABELS[reason]),
+        count > 1 && ` ×${count}`,
+      ),
     ),
     createElement('p', { class: 'muted' }, message),
   );

@@ -2,6 +2,7 @@
 import { lookupMode } from '../settings.js';
 import { createConsentView } from '../ui/consent-view.js';
 import { adoptStyles, createButton, createHeader } from '../ui/dom.js';
+import { getMessage } from '../ui/localization.js';
 import { DiagnosticsView } from './diagnostics-view.js';
 import { SiteView } from './site-view.js';
 
@@ -13,9 +14,9 @@ interface View {
 const siteView = new SiteView();
 const diagnosticsView = new DiagnosticsView();
 const views = {
-  site: createView('Reviews', siteView.element),
-  consent: createView('Privacy', createConsentView()),
-  diagnostics: createView('Diagnostics', diagnosticsView.element),
+  site: createView(getMessage('reviews'), siteView.element),
+  consent: createView(getMessage('privacy'), createConsentView()),
+  diagnostics: createView(getMessage('diagnostics'), diagnosticsView.element),
 };
 
 function createView(label: string, element: HTMLElement): View {
@@ -41,6 +42,7 @@ async function showCurrentSite(): Promise<void> {
 }
 
 adoptStyles(document);
+document.documentElement.lang = getMessage('locale');
 document.body.append(
   createHeader(...Object.values(views).map(({ button }) => button)),
   ...Object.values(views).map(({ element }) => element),

@@ -2,13 +2,14 @@ import { normalizeCompanyHost } from '@finchpost/client';
 import { getSiteHiddenSetting } from '../settings.js';
 import { AnswerController } from '../ui/answer-controller.js';
 import { createElement, createIcon } from '../ui/dom.js';
+import { getMessage } from '../ui/localization.js';
 import { ReviewPanel } from '../ui/review-panel.js';
 
 /** An address field above the review panel of the site that it names. */
 export class SiteView {
   readonly element: HTMLElement;
   readonly #input = createElement('input', {
-    'aria-label': 'Website',
+    'aria-label': getMessage('website'),
     placeholder: 'shop.example',
     spellcheck: 'false',
     autocomplete: 'off',
@@ -20,7 +21,7 @@ export class SiteView {
       'div',
       { class: 'notice' },
       createIcon('comment'),
-      createElement('p', {}, 'Enter a website to see its verified reviews.'),
+      createElement('p', {}, getMessage('websitePrompt')),
     ),
   );
   #controller: AnswerController | undefined;
@@ -31,13 +32,13 @@ export class SiteView {
       'form',
       { class: 'search', role: 'search' },
       input,
-      createElement('button', { class: 'button' }, 'Look up'),
+      createElement('button', { class: 'button' }, getMessage('lookUp')),
     );
     input.addEventListener('input', () => input.setCustomValidity(''));
     form.addEventListener('submit', (event) => {
       event.preventDefault();
       if (this.showSite(input.value)) return;
-      input.setCustomValidity('Enter a host name, such as shop.example.');
+      input.setCustomValidity(getMessage('invalidHost'));
       input.reportValidity();
     });
     this.element = createElement('main', { class: 'view' }, form, this.#result);
@@ -67,5 +68,10 @@ function createBadgeSetting(host: string): HTMLElement {
     'change',
     () => void (checkbox.checked ? setting.deleteValue() : setting.writeValue(true)),
   );
-  return createElement('label', { class: 'badge-setting muted' }, checkbox, 'Badge on this site');
+  return createElement(
+    'label',
+    { class: 'badge-setting muted' },
+    checkbox,
+    getMessage('badgeOnSite'),
+  );
 }

@@ -1,4 +1,5 @@
 /** Element construction. Strings only ever become text nodes or attribute values, never markup. */
+import { formatDecimal, getMessage } from './localization.js';
 import { MAX_RATING } from './record-format.js';
 import styles from './styles.css';
 
@@ -87,7 +88,7 @@ export function createStars(rating: number): HTMLElement {
     star.style.backgroundSize = `${100 * Math.min(Math.max(rating - index, 0), 1)}% 100%`;
     return star;
   });
-  const label = `${rating.toFixed(1)} out of ${MAX_RATING} stars`;
+  const label = getMessage('ratingLabel', { rating: formatDecimal(rating), maximum: MAX_RATING });
   return createElement('span', { class: 'stars', role: 'img', 'aria-label': label }, ...stars);
 }
 

@@ -1,7 +1,8 @@
 /** The rating histogram, whose bars are the rating filter, and the language filter. */
 import { countReviews, type ReviewCounts, type ReviewFilter } from '@finchpost/client';
 import { createButton, createElement } from './dom.js';
-import { formatReviewCount, MAX_RATING } from './record-format.js';
+import { formatNumber, formatPlural, getMessage } from './localization.js';
+import { MAX_RATING } from './record-format.js';
 
 /** Each control has a `data-control` name, by which the panel returns the focus to it. */
 export function createFilterControls(
@@ -16,9 +17,10 @@ export function createFilterControls(
     filter.language !== undefined ||
     languages.some((language) => countReviews(counts, { language }) < countReviews(counts));
   if (!hasRatings && !hasLanguageChoice && !isFiltered) return undefined;
+  const total = formatPlural('reviewCount', countReviews(counts));
   return createElement(
     'div',
-    { class: 'filters', role: 'group', 'aria-label': 'Filters' },
+    { class: 'filters', role: 'group', 'aria-label': getMessage('filters') },
     hasRatings && createHistogram(counts, filter, onChange),
     (hasLanguageChoice || isFiltered) &&
       createElement(
@@ -27,10 +29,12 @@ export function createFilterControls(
         createElement(
           'span',
           { class: 'match-count muted' },
-          isFiltered && `${countReviews(counts, filter).toLocaleString('en')} of `,
-          formatReviewCount(countReviews(counts)),
+          isFiltered
+            ? getMessage('matchCount', { count: formatNumber(countReviews(counts, filter)), total })
+            : total,
         ),
-        isFiltered && createButton({ class: 'link clear-filter' }, () => onChange({}), 'Show all'),
+        isFiltered &&
+          createButton({ class: 'link clear-filter' }, () => onChange({}), getMessage('showAll')),
         hasLanguageChoice && createLanguageMenu(counts, languages, filter, onChange),
       ),
   );
@@ -45,7 +49,7 @@ function createHistogram(
   const bars = Array.from({ length: MAX_RATING }, (_, index) => {
     const rating = MAX_RATING - index;
     const count = countReviews(counts, { rating, language });
-    const label = `${rating} ${rating === 1 ? 'star' : 'stars'}`;
+    const label = formatPlural('starCount', rating);
     const bar = createElement('span', { class: 'bar' });
     // One review among many still has a visible bar.
     bar.style.backgroundSize = `${count > 0 ? Math.max(1, (100 * count) / totalCount) : 0}% 100%`;
@@ -54,12 +58,12 @@ function createHistogram(
         class: 'histogram-row',
         'data-control': `rating-${rating}`,
         'aria-pressed': String(rating === selectedRating),
-        'aria-label': `${label}, ${formatReviewCount(count)}`,
+        'aria-label': `${label}, ${formatPlural('reviewCount', count)}`,
       },
       () => onChange({ rating: rating === selectedRating ? undefined : rating, language }),
       createElement('span', {}, label),
       bar,
-      createElement('span', { class: 'bar-count' }, count.toLocaleString('en')),
+      createElement('span', { class: 'bar-count' }, formatNumber(count)),
     );
   });
   return createElement('div', { class: 'histogram' }, ...bars);
@@ -71,21 +75,26 @@ function createLanguageMenu(
   { rating, language: selectedLanguage }: ReviewFilter,
   onChange: (filter: ReviewFilter) => void,
 ): HTMLElement {
-  const names = new Intl.DisplayNames('en', { type: 'language' });
+  const locale = getMessage('locale');
+  const names = new Intl.DisplayNames(locale, { type: 'language' });
   const options = [...new Set([...languages, selectedLanguage ?? []].flat())]
     .map((language) => ({ language, name: names.of(language) ?? language }))
-    .sort((left, right) => left.name.localeCompare(right.name))
+    .sort((left, right) => left.name.localeCompare(right.name, locale))
     .map(({ language, name }) =>
       createElement(
         'option',
         { value: language },
-        `${name} (${countReviews(counts, { rating, language }).toLocaleString('en')})`,
+        `${name} (${formatNumber(countReviews(counts, { rating, language }))})`,
       ),
     );
   const menu = createElement(
     'select',
-    { class: 'language-menu', 'data-control': 'language', 'aria-label': 'Language of the reviews' },
-    createElement('option', { value: '' }, 'All languages'),
+    {
+      class: 'language-menu',
+      'data-control': 'language',
+      'aria-label': getMessage('reviewLanguage'),
+    },
+    createElement('option', { value: '' }, getMessage('allLanguages')),
     ...options,
   );
   menu.value = selectedLanguage ?? '';

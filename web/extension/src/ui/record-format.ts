@@ -72,22 +72,6 @@ export function parseReview(value: string): Review {
   return review.rating === undefined && review.text === undefined ? { text: value } : review;
 }
 
-export function formatReviewCount(count: number): string {
-  return `${count.toLocaleString('en')} ${count === 1 ? 'review' : 'reviews'}`;
-}
-
-/** Like `Intl`'s compact notation, whose first use in a page loads locale data for many milliseconds. */
-export function formatCompactCount(count: number): string {
-  const exponent = Math.min(Math.floor((String(count).length - 1) / 3), 3);
-  const value = count / 1000 ** exponent;
-  return `${value < 10 ? Math.floor(10 * value) / 10 : Math.floor(value)}${['', 'K', 'M', 'B'][exponent] ?? ''}`;
-}
-
-export function formatAge(ageMs: number): string {
-  const seconds = Math.ceil(ageMs / 1000);
-  return seconds < 60 ? `${seconds} s ago` : `${Math.floor(seconds / 60)} min ago`;
-}
-
 function parseJson(value: string): unknown {
   try {
     return JSON.parse(value);

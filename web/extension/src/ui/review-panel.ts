@@ -13,19 +13,22 @@ import {
 } from './dom.js';
 import { createFilterControls } from './filter-controls.js';
 import { formatHost } from './host-format.js';
-import { formatAge, formatReviewCount, parseReview, parseScore } from './record-format.js';
+import {
+  formatDate,
+  formatDecimal,
+  formatPlural,
+  getMessage,
+  type MessageName,
+} from './localization.js';
+import { parseReview, parseScore } from './record-format.js';
 
-const FAILURE_TEXTS: Record<SiteFailure['cause'], string> = {
-  network:
-    'No server gave an answer that passes verification. This says nothing about the company.',
-  clock:
-    'No server could prove the current time, and this device’s clock cannot be relied on. Check its date and time.',
-  storage:
-    'The browser cannot store the data that protects you from outdated answers. Check the free disk space.',
-  consent: 'Lookups are turned off. Turn them on under Privacy in the toolbar popup.',
-  permission:
-    'Firefox cannot ask for reviews anonymously without access to all websites. Grant it in the extension’s settings.',
-  extension: 'The extension is not responding. Reload the page if it was just updated.',
+const FAILURE_MESSAGE_NAMES: Record<SiteFailure['cause'], MessageName> = {
+  network: 'failureNetwork',
+  clock: 'failureClock',
+  storage: 'failureStorage',
+  consent: 'failureConsent',
+  permission: 'failurePermission',
+  extension: 'failureExtension',
 };
 
 /** The score, reviews and verification status, shared by the badge and the popup. */
@@ -35,7 +38,7 @@ export class ReviewPanel {
     class: 'content',
     tabindex: '0',
     role: 'group',
-    'aria-label': 'Score and reviews',
+    'aria-label': getMessage('panelLabel'),
   });
   readonly #age = createElement('span', {});
   readonly #verification = createElement(
@@ -73,9 +76,9 @@ export class ReviewPanel {
     const verified = state.kind === 'verified' ? state : undefined;
     this.#verification.hidden = !verified;
     this.#verification.title = verified
-      ? `This is about the data, not the company: it is Finchpost’s, complete and current. Checked on this device, version ${verified.answer.version}`
+      ? getMessage('verificationDetails', { version: verified.answer.version })
       : '';
-    this.#age.textContent = verified ? `Data signed ${formatAge(verified.ageMs)}` : '';
+    this.#age.textContent = verified ? formatSignatureAge(verified.ageMs) : '';
     this.#content.ariaBusy = String(verified?.isBusy ?? false);
 
     const contentKey = JSON.stringify(
@@ -98,23 +101,24 @@ export class ReviewPanel {
 
   #renderContent(state: ViewState): void {
     if (state.kind === 'loading' || state.kind === 'idle') {
-      this.#renderNotice(
-        'spinner',
-        'Checking reviews',
-        'Nothing is shown until it is verified on this device.',
-      );
+      this.#renderNotice('spinner', getMessage('checkingReviews'), getMessage('checkingDetails'));
     } else if (state.kind === 'unavailable') {
       const retry = createButton(
         { class: 'button retry' },
         () => this.controller.retryLookup(),
-        'Try again',
+        getMessage('retry'),
       );
-      this.#renderNotice('warning', 'Cannot verify right now', FAILURE_TEXTS[state.cause], retry);
+      this.#renderNotice(
+        'warning',
+        getMessage('cannotVerify'),
+        getMessage(FAILURE_MESSAGE_NAMES[state.cause]),
+        retry,
+      );
     } else if (isAbsence(state.answer)) {
       this.#renderNotice(
         'comment',
-        'No reviews',
-        `Finchpost’s signed data proves that it has no reviews of ${formatHost(state.answer.company)}. This says nothing about the company.`,
+        getMessage('noReviews'),
+        getMessage('absenceDetails', { host: formatHost(state.answer.company) }),
         createWriteLink(state.answer.company),
       );
     } else {
@@ -147,14 +151,17 @@ export class ReviewPanel {
     }
     this.#content.scrollTop = scrollTop;
     this.#pageIndex = pageIndex;
-    this.#announcement.textContent = `Page ${pageIndex + 1}, ${formatReviewCount(answer.reviews.length)}`;
+    this.#announcement.textContent = getMessage('pageAnnouncement', {
+      page: pageIndex + 1,
+      reviews: formatPlural('reviewCount', answer.reviews.length),
+    });
   }
 
   #renderPage(answer: SiteAnswer, pageIndex: number): void {
     const { controller } = this;
     const { company, counts, filter } = answer;
-    const noReviewsText = filter ? 'No review matches this filter.' : 'No written reviews.';
-    const emptyText = pageIndex > 0 ? 'No older reviews.' : noReviewsText;
+    const noReviewsText = filter ? getMessage('noMatchingReviews') : getMessage('noWrittenReviews');
+    const emptyText = pageIndex > 0 ? getMessage('noOlderReviews') : noReviewsText;
     const { warning } = parseScore(answer.score);
     setChildren(
       this.#content,
@@ -176,17 +183,24 @@ export class ReviewPanel {
           createButton(
             { class: 'button previous-page' },
             () => controller.showPreviousPage(),
-            'Newer reviews',
+            getMessage('newerReviews'),
           ),
         answer.nextPage &&
           createButton(
             { class: 'button next-page' },
             () => controller.showNextPage(),
-            'More reviews',
+            getMessage('moreReviews'),
           ),
       ),
     );
   }
+}
+
+function formatSignatureAge(ageMs: number): string {
+  const seconds = Math.ceil(ageMs / 1000);
+  return seconds < 60
+    ? getMessage('signedSecondsAgo', { count: seconds })
+    : getMessage('signedMinutesAgo', { count: Math.floor(seconds / 60) });
 }
 
 function createSummary({ company, score }: SiteAnswer): HTMLElement {
@@ -209,10 +223,10 @@ function createSummary({ company, score }: SiteAnswer): HTMLElement {
       createElement(
         'div',
         { class: 'score' },
-        createElement('span', { class: 'rating', 'aria-hidden': 'true' }, rating.toFixed(1)),
+        createElement('span', { class: 'rating', 'aria-hidden': 'true' }, formatDecimal(rating)),
         createStars(rating),
         reviewCount !== undefined &&
-          createElement('span', { class: 'muted' }, formatReviewCount(reviewCount)),
+          createElement('span', { class: 'muted' }, formatPlural('reviewCount', reviewCount)),
       ),
   );
 }
@@ -220,7 +234,7 @@ function createSummary({ company, score }: SiteAnswer): HTMLElement {
 function createWriteLink(company: string): HTMLElement | undefined {
   const { write } = REVIEW_LINKS;
   return write
-    ? createLink('link write-review', expandTemplate(write, company), 'Write a review')
+    ? createLink('link write-review', expandTemplate(write, company), getMessage('writeReview'))
     : undefined;
 }
 
@@ -229,7 +243,7 @@ function createWarning(warning: string): HTMLElement {
     'div',
     { class: 'moderator-warning', role: 'note' },
     createIcon('warning'),
-    createElement('h3', {}, 'Warning from Finchpost’s moderators'),
+    createElement('h3', {}, getMessage('moderatorWarning')),
     createElement('p', { class: 'text', dir: 'auto', tabindex: '0' }, warning),
   );
 }
@@ -246,10 +260,10 @@ function createReview(company: string, key: string, value: string): HTMLElement 
     { class: 'link', 'aria-expanded': 'false', hidden: '' },
     () => {
       const isCollapsed = item.classList.toggle('collapsed');
-      toggle.textContent = isCollapsed ? 'Read more' : 'Show less';
+      toggle.textContent = isCollapsed ? getMessage('readMore') : getMessage('showLess');
       toggle.ariaExpanded = String(!isCollapsed);
     },
-    'Read more',
+    getMessage('readMore'),
   );
   const item = createElement(
     'li',
@@ -259,7 +273,7 @@ function createReview(company: string, key: string, value: string): HTMLElement 
       { class: 'byline' },
       rating !== undefined && createStars(rating),
       createElement('bdi', { class: 'author' }, author),
-      createElement('bdi', { class: 'date muted' }, date),
+      createElement('bdi', { class: 'date muted' }, date && formatDate(date)),
     ),
     heading,
     paragraph,
@@ -267,14 +281,19 @@ function createReview(company: string, key: string, value: string): HTMLElement 
       createElement(
         'div',
         { class: 'reply' },
-        createElement('p', { class: 'muted' }, 'Reply from the company'),
+        createElement('p', { class: 'muted' }, getMessage('companyReply')),
         replyParagraph,
       ),
     createElement(
       'div',
       { class: 'review-actions' },
       toggle,
-      report && createLink('report-review muted', expandTemplate(report, company, key), 'Report'),
+      report &&
+        createLink(
+          'report-review muted',
+          expandTemplate(report, company, key),
+          getMessage('reportReview'),
+        ),
     ),
   );
   // Only layout tells whether lines were cut off: the character count does not.

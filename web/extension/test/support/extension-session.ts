@@ -25,6 +25,8 @@ export const CHROMIUM_ORIGIN = 'chrome-extension://lhjahihdccpfeebmoefdeggfkgbfh
 export interface SessionOptions extends LaunchOptions {
   /** Applies before the installation, because Firefox keeps any access that it has granted once. */
   readonly editManifest?: (text: string) => string;
+  /** What `chrome.i18n.getUILanguage` returns. A browser without its language pack is always English. */
+  readonly uiLanguage?: string;
   /** If given, the only nodes that the extension knows, as `proxy-0` and so on. */
   readonly proxies?: readonly MirrorProxy[];
   /** The choice on the consent page: `automatic` by default, and none if null. */
@@ -66,6 +68,11 @@ export class ExtensionSession {
     if (options.editManifest) {
       const manifestPath = join(directory, 'manifest.json');
       await writeFile(manifestPath, options.editManifest(await readFile(manifestPath, 'utf8')));
+    }
+    for (const name of options.uiLanguage ? ['content', 'popup', 'consent'] : []) {
+      const path = join(directory, `${name}.js`);
+      const stub = `chrome.i18n.getUILanguage = () => '${options.uiLanguage}';`;
+      await writeFile(path, stub + (await readFile(path, 'utf8')));
     }
     const profile = options.profileDirectory ?? createTemporaryDirectory();
     const launchBrowser = () =>
