@@ -31,7 +31,7 @@ Simulated browsers, one seed, p99 in ms. The new columns include the region prio
 | Java, silent, lookups of 10 s | 27; 40 | 26; 38 |
 | Java, "busy", one lookup | 17; 21 | 17; 21 |
 
-One run of `bench network --no-peers --duration 20 --warmup 40` on an idle machine, with 160 mirrors and 8 shields, preceded the last row of the table of faults below.
+One run of `bench network --no-peers --duration 20 --warmup 40` on an idle machine, with 160 mirrors and 8 shields, preceded the last three rows of the table of faults below.
 Its p99 was 138 ms, 175 at 1% loss and 129 with the origin down, at 12.2 KB per lookup and with 0.1% at the shields. No lookup failed.
 Of the slowest 1%, 83% had a handshake, 61% a slow response, 45% a new client, 36% another region, 30% a wait for the time proof, and 11% a hedge. So the tail is the roofline's cold lookup and the wrong priors.
 [overload.md](../docs/performance/overload.md#results) has the overload on real sockets.
@@ -62,12 +62,17 @@ A per-client budget hardly matters in a large population, because each client sp
 | Every client holds its rounds while three downloads are pending | Three stalling mirrors cost 10 s | Only a browser holds them; others cancel all but one when they are late |
 | Retries go through all preferred mirrors first | 2.3% failed beside a healthy shield | One standby, then the shield |
 | Joining a handshake costs a token | Concurrent lookups emptied the bucket on silent mirrors, and failed | It is free |
+| The breaker paces every retry, and a node's backoff doubles | The extension took over 8 s to return to the only honest of two mirrors | A lookup that has asked every node follows only their backoffs, which grow by 100 ms per failure |
+| Later rounds follow the measured response time | One slow sample put them 2 s apart, and a lookup failed near capacity | At most 1 s |
+
+The tables under "Results" predate the last two rows.
 
 ## What misses
 
 - **Attempts in an overload,** 4.0 at twice the capacity, and up to 0.3 at the origin. In the simulator, most extra attempts belong to a client's first refused lookups, before its breaker is open, and the origin's come from
   clients that saw only closed connections, which look like a blocked network. That was not traced on real sockets. Longer backoffs made lookups fail near capacity. Not tried: marking retries, so that a mirror refuses them first.
 - **At 8 times the capacity** the simulated goodput is 0.66. The simulated node has release 0.6.0's admission, which admits few handshakes; real mirrors reached 0.91.
-- **Half of the fleet lost:** a p99 of 1,434 ms in that run, and 3,162 in the worst 10 s, against 1,800 for release 0.6.0 without shields. Not traced. Token exhaustion, fixed afterwards, is a candidate.
+- **Half of the fleet lost:** a p99 of 1,434 ms in that run, and 3,162 in the worst 10 s, against 1,800 for release 0.6.0 without shields. The cause is not established: with that fleet and rate the simulator gives 1,250 ms, also for the policy of that run.
+  No lookup of the tail had a failed attempt. Rounds that were 2 s apart, fixed afterwards, are a candidate.
 - **Worse than release 0.6.0 without shields.** With one region busy, 0.12% of the lookups fail instead of none. With every second mirror lost at peak, the Java client's p99 is about 3,500 ms instead of 2,234,
   with 1.2% at the origin instead of 4.2%. Far above capacity it starts 1.3 connections per lookup instead of under 1, most of them to silent hosts. After "busy" it asks the origin after 7 s instead of 2.2.

@@ -8,7 +8,7 @@ import type { Search } from './search.js';
 const PREFERRED_COUNT = 3;
 const STORED_PENALTY_COUNT = 32;
 const MAX_SAMPLE_COUNT = 32;
-const MIN_BACKOFF_MILLIS = 100;
+const BACKOFF_STEP_MILLIS = 100;
 const PENALTY_MILLIS = 300_000;
 const DEMOTION_MILLIS = 86_400_000;
 /** The `attemptedMillis` of a node whose attempt was cancelled too early to tell, so that it is scanned first. */
@@ -129,10 +129,7 @@ export class HealthTable {
     }
     health.failureKind = kind;
     const backoffMillis = Math.max(
-      Math.min(
-        MIN_BACKOFF_MILLIS * 2 ** Math.min(health.failureCount - 1, 16),
-        parameters.maxDelayMillis,
-      ),
+      Math.min(BACKOFF_STEP_MILLIS * health.failureCount, parameters.maxDelayMillis),
       Math.min(retryAfterMillis, PENALTY_MILLIS),
     );
     health.eligibleMillis = nowMillis + backoffMillis;

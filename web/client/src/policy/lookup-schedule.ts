@@ -29,7 +29,8 @@ export class LookupSchedule {
     const coldMillis = latency.getColdDelayMillis();
     let delayMillis = Math.max(
       parameters.roundMillis,
-      coldMillis,
+      // One slow response must not stretch every round.
+      Math.min(coldMillis, 2 * parameters.roundMillis),
       random.drawInteger(
         Math.min(ROUND_MILLIS_PER_LOOKUP * context.lookupCount, 2 * parameters.maxDelayMillis),
       ),
@@ -267,16 +268,14 @@ export class LookupSchedule {
 
   #tryRetry(search: Search, node: NodeEntry | undefined): boolean {
     const { context } = this;
-    // Waiting for a handshake that a concurrent lookup has started costs no tokens.
-    if (
-      !node ||
-      !context.breaker.allowsRetry(search) ||
-      !(
-        context.budget.isConnecting(node) ||
-        context.budget.trySpendTokens(context.needsConnection(node))
-      )
-    )
+    // A lookup that has asked every node can open no further connections, so the nodes' own backoffs pace it.
+    if (!node || !(context.breaker.allowsRetry(search) || context.selector.hasAskedAll(search)))
       return false;
+    // Following a concurrent lookup costs no tokens, whether that still awaits the handshake or has had its answer.
+    const isFree =
+      context.budget.isConnecting(node) ||
+      (search.isUntried(node) && context.table.getHealth(node).answeredMillis > search.startMillis);
+    if (!isFree && !context.budget.trySpendTokens(context.needsConnection(node))) return false;
     context.breaker.recordRetry();
     context.startAttempt(search, node);
     return true;

@@ -31,6 +31,14 @@ export class NodeSelector {
     );
   }
 
+  /** Whether every mirror and shield has failed `search` or is pending in it. */
+  hasAskedAll(search: Search): boolean {
+    const { directory } = this.context;
+    return [directory.shields, directory.mirrors].every(
+      (nodes) => !nodes.some((node) => search.isUntried(node)),
+    );
+  }
+
   hasFreeSlot(node: NodeEntry): boolean {
     return (this.context.pendingByUrl.get(node.url)?.count ?? 0) < MAX_PENDING_COUNT;
   }

@@ -22,7 +22,7 @@ final class HealthTable {
 
     private static final int STORED_PENALTY_COUNT = 32;
     private static final int MAX_SAMPLE_COUNT = 32;
-    private static final long MIN_BACKOFF_MILLIS = 100;
+    private static final long BACKOFF_STEP_MILLIS = 100;
     private static final long PENALTY_MILLIS = 300_000;
     private static final long DEMOTION_MILLIS = 86_400_000;
     private static final NodeHealth UNKNOWN = new NodeHealth();
@@ -133,9 +133,7 @@ final class HealthTable {
         }
         health.failureKind = failure.kind();
         long backoffMillis = Math.max(
-                Math.min(
-                        MIN_BACKOFF_MILLIS << Math.min(health.failureCount - 1, 16),
-                        context.parameters.maxDelayMillis()),
+                Math.min(BACKOFF_STEP_MILLIS * health.failureCount, context.parameters.maxDelayMillis()),
                 Math.min(failure.retryAfterMillis(), PENALTY_MILLIS));
         health.eligibleMillis = context.nowMillis + backoffMillis;
         extendPenalty(

@@ -43,7 +43,8 @@ final class LookupSchedule {
         int roundIndex = search.roundCount++;
         long coldMillis = latency.getColdDelayMillis();
         long delayMillis = Math.max(
-                Math.max(parameters.roundMillis(), coldMillis),
+                // One slow response must not stretch every round.
+                Math.clamp(coldMillis, parameters.roundMillis(), 2L * parameters.roundMillis()),
                 context.random.drawInteger(
                         Math.min(ROUND_MILLIS_PER_LOOKUP * context.lookupCount, 2L * parameters.maxDelayMillis())));
         if (roundIndex == FIRST_ROUND) {
@@ -280,11 +281,14 @@ final class LookupSchedule {
     }
 
     private boolean tryRetry(Search search, @Nullable NodeAddress node) {
-        // Waiting for a handshake that a concurrent lookup has started costs no tokens.
-        if (node == null
-                || !context.breaker.allowsRetry(search)
-                || !(context.budget.isConnecting(node)
-                        || context.budget.trySpendTokens(context.needsConnection(node)))) {
+        // A lookup that has asked every node can open no further connections, so the nodes' own backoffs pace it.
+        if (node == null || !(context.breaker.allowsRetry(search) || selector.hasAskedAll(search))) {
+            return false;
+        }
+        // Following a concurrent lookup costs no tokens, whether that still awaits the handshake or has had its answer.
+        boolean isFree = context.budget.isConnecting(node)
+                || (search.isUntried(node) && table.getHealth(node).answeredMillis > search.startMillis);
+        if (!isFree && !context.budget.trySpendTokens(context.needsConnection(node))) {
             return false;
         }
         context.breaker.recordRetry();

@@ -50,6 +50,13 @@ final class NodeSelector {
         return !search.isPending(node) && (search.isUntried(node) || table.isEligible(node)) && hasFreeSlot(node);
     }
 
+    /** Returns whether every mirror and shield has failed {@code search} or is pending in it. */
+    boolean hasAskedAll(Search search) {
+        NodeDirectory directory = context.directory;
+        return directory.getShields().stream().noneMatch(search::isUntried)
+                && directory.getMirrors().stream().noneMatch(search::isUntried);
+    }
+
     boolean hasFreeSlot(NodeAddress node) {
         return context.pendingCountsByNode.getOrDefault(node, 0) < MAX_PENDING_COUNT;
     }

@@ -154,6 +154,21 @@ class SingleSearchTest {
         assertThat(device.askedNodes).hasSize(1);
     }
 
+    @ParameterizedTest
+    @CsvSource({"6000", "12000", "20000"})
+    void browserOfASmallNetworkSoonReturnsToAMirrorThatWasBusy(int busyMillis) {
+        fleet.useBrowsers();
+        fleet.regionCount = 1;
+        startFleet(2, Behavior.STALLING, Behavior.REFUSING);
+        SimulatedNode mirror = fleet.mirrors.getFirst();
+        mirror.behavior = Behavior.HONEST;
+        assertThat(runLookup(1_000)).isEqualTo(mirror);
+        mirror.behavior = Behavior.BUSY;
+        fleet.time.scheduleAction(busyMillis, () -> mirror.behavior = Behavior.HONEST);
+
+        assertThat(runLookup(busyMillis + 3_000)).isEqualTo(mirror);
+    }
+
     @Test
     void lostMirrorsWithOpenConnectionsDoNotSuspendTheHedges() {
         startFleet(175, Behavior.HONEST, Behavior.HONEST);
