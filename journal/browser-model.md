@@ -78,3 +78,60 @@ the two clocks diverge, which voids the proof. After 270 s it sends the backgrou
 That share was 13% after a warm-up of 50 s (about 13 lookups per client; p99 890 ms, on a machine that delivered 10% of the packets late), and 9 to 10% after 120 s (about 40 lookups).
 The simulator warmed up for 12 hours, and its mirrors came and went. One untested explanation is in the policy: after 170 s it assumes that a connection is closed, and divides the response time by three.
 A connection lasts 10 minutes, so a region at 150 ms can measure 50 ms, which counts as nearby and defers the probes.
+
+## Figures with the policy of release 0.6.0
+
+Commit 093ebec3, whose clients have the policy of release 0.6.0, on an otherwise idle machine. Cells list seeds 1, 2 and 3; browsing has seeds 2 and 3.
+Waits are in ms, with a resolution of 1%, and misses are bold. No answer was wrong and no lookup failed. The relay delivered 1 to 3% of the packets over 2 ms late.
+
+| Figure | Default | Peak | Browsing | Target |
+|---|---|---|---|---|
+| `p99_ms` | **611, 611, 611** | **162, 186, 188** | **486, 490** | 150 |
+| `p50_ms` | 44, 41, **45.5** | 35, 35, 35 | 36, 38 | 45 |
+| `p999_ms` | 797, 797, 800 | 1,165, 1,165, 1,165 | 611, 614 | |
+| `warm_p99_ms` | 186, 186, 187 | 104, 156, 158 | 185, 186 | |
+| `cold_p99_ms` | 493, 493, 493 | 178, 461, 461 | 608, 611 | |
+| `new_p50_ms` | 611, 611, 611 | 137, 137, 138 | | |
+| `new_p99_ms` | 1,408, 1,408, 1,677 | 1,664, 1,651, 1,664 | | |
+| `lossy_p99_ms` | **640, 656, 646** | **283, 325, 341** | | 200 |
+| `bytes_per_lookup`, in KB, with TLS and lost races | 11.5, 11.7, 11.8 | 10.5, 10.6, 10.4 | 19.6, 19.8 | |
+| `handshakes_per_lookup` | 0.31, 0.31, 0.31 | 0.20, 0.20, 0.20 | 1.42, 1.43 | |
+| `remote_share`: answered in another region | 9.9, 9.3, 10.3% | 0.7, 2.9, 3.2% | 8.6, 9.9% | |
+| `local_ratio` | 63, 63, 63% | 74, 74, 74% | 72, 71% | 72% at peak |
+| `origin_stream_copies` | **12.9, 12.6, 12.4** | 4.6, 4.6, 4.4 | **13.4, 13.6** | 10 |
+| `visibility_p99_s` | 2.6, 2.6, 2.6 | 2.3, 2.4, 2.4 | 2.5, 2.5 | 5 |
+| `write_p99_ms` | 1,235, 1,265, 1,208 | 1,295, 1,289, 1,238 | 1,209, 1,428 | |
+| `origin_outage_p99_ms` | **6,118, 5,939, 6,118** | | | 200 |
+| `half_fleet_worst_10s_p99_ms` | **1,805, 1,766, 1,766** | | | 1,200 |
+| `half_fleet_worst_10s_origin_share` | **0.43**, 0.03, 0.08% | | | 0.1% |
+
+- **The peak's p99 is low because it has two regions.** A new browser races four, so it always asks its own. Of eight, it misses its own half of the time.
+- **The origin outage assumes that new clients may use the [fallback](../docs/time.md#the-fallback).** An extension has a stored proof from its installation. One that is installed during the outage gets no answer.
+- **Browsing clients were still finding their region,** after about 40 lookups each. A third run, with `--warmup 50` and 10% of its packets late, had a p99 of 890 ms and 13% remote answers.
+  Of the extra handshakes and bytes, only the totals are measured.
+
+Not measured with these clients: `--profile java`, `two_regions`, `alternate_mirrors`, and the two peers that run without `--no-peers`: an unverified
+central API (`p99_vs_central`) and the fleet without faults (`p99_vs_no_faults`). The Java client of release 0.6.0 had a p99 of 159, 161 and 160 ms
+on the default fleet, without uplink limits or Raft delay.
+
+### The slowest 1%
+
+The `tail_*_share` figures attribute each wait to causes, from the times of the winning attempt. A lookup can have several. Cells are ranges over the runs.
+
+| Cause | All lookups, default | Slowest 1%: default | At 1% loss | Peak | Browsing |
+|---|---|---|---|---|---|
+| `new_client` | 2% | 98 to 100% | 85 to 86% | 51 to 66% | 0 |
+| `handshake`: the winner had no connection | 12% | 100% | 97 to 99% | 74 to 84% | 100% |
+| `remote`: the winner is in another region | 9 to 10% | 99 to 100% | 97 to 98% | 52 to 86% | 100% |
+| `time_proof`: the verified answer waited for one | 2% | 92 to 93% | 77 to 86% | 44 to 58% | 82 to 83% |
+| `hedge`: the winner was asked after the first round | 2% | 4 to 5% | 12 to 14% | 19 to 20% | 0 |
+| `slow_response`: a forward, a queue or a lost packet | 38% | 82 to 90% | 94 to 99% | 49 to 63% | 29 to 32% |
+
+**The bottleneck is a client that does not know its region.** It spends three round trips of 150 ms on a distant mirror's handshake and answer, and a fourth on its time proof.
+In the right region, a lookup needs these times:
+
+| Round-trip roofline | Held or cached | Forwarded in the region | Measured p50, default |
+|---|---|---|---|
+| Warm | 30 ms | 60 ms | 35 ms |
+| Cold | 90 ms | 120 ms | 99 to 100 ms |
+| New, with an origin node in the region; without | 120 ms; 240 ms | The same | 611 ms |
