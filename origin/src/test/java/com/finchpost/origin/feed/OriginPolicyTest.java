@@ -33,10 +33,12 @@ import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
+@Tag("simulation")
 class OriginPolicyTest {
     private static final List<DirectoryEntry> MIRRORS = FeedFixtures.createEntries("mirror", 400);
     private static final List<DirectoryEntry> ORIGINS = FeedFixtures.createEntries("origin", 1);

@@ -7,6 +7,7 @@ import com.finchpost.server.TrafficClass;
 import com.finchpost.server.admission.UplinkSimulation.Source;
 import java.util.Arrays;
 import java.util.List;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -14,6 +15,7 @@ import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The simulated uplink carries 500 responses of 10,000 bytes per second. */
+@Tag("simulation")
 class UplinkSchedulerTest {
     private final UplinkSimulation simulation = new UplinkSimulation();
 
