@@ -8,15 +8,19 @@ import com.finchpost.harness.load.LoadCounter;
 import com.finchpost.harness.load.LoadReport;
 import com.finchpost.harness.load.LoadSchedule;
 import com.finchpost.harness.load.ReadLoad;
+import com.finchpost.harness.load.TracingClientFactory;
+import com.finchpost.harness.load.VerifyingClientFactory;
 import com.finchpost.harness.network.EmulatedNetwork;
 import com.finchpost.harness.network.LinkConditions;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Measures the fleet with the reference faults, in its steady state and then under each {@link Condition} while the
@@ -45,7 +49,9 @@ public final class NetworkBenchmark {
         }
     }
 
-    public BenchmarkResult run(boolean includePeers) throws IOException, InterruptedException, ExecutionException {
+    /** {@code traceFile} receives the attempts of each lookup on the faulty fleet, in the format of {@code load read --trace}. */
+    public BenchmarkResult run(boolean includePeers, @Nullable Path traceFile)
+            throws IOException, InterruptedException, ExecutionException {
         progress.accept("Measuring " + settings.mirrorCount() + " mirrors: 20% offline, 10% of the rest faulty");
         LoadReport report;
         LoadReport steady;
@@ -54,8 +60,10 @@ public final class NetworkBenchmark {
             LoadSchedule schedule = LoadSchedule.startNow(settings.warmupSeconds(), totalSeconds);
             FutureTask<Boolean> faults = new FutureTask<>(() -> applyConditions(fleet, schedule));
             Thread.startVirtualThread(faults);
-            try (var monitor = new FleetMonitor(fleet.cluster, schedule.withDuration(settings.durationSeconds()))) {
-                var causes = new WaitCauseRecorder(fleet, fleet.createClientFactory(settings), schedule);
+            VerifyingClientFactory clients = fleet.createClientFactory(settings);
+            try (var monitor = new FleetMonitor(fleet.cluster, schedule.withDuration(settings.durationSeconds()));
+                    var tracer = traceFile == null ? null : new TracingClientFactory(clients, 1, traceFile)) {
+                var causes = new WaitCauseRecorder(fleet, tracer == null ? clients : tracer, schedule);
                 report = fleet.runLoad(settings, schedule, causes);
                 faults.get();
                 long firstSecond = schedule.getFirstMeasuredSecond();

@@ -6,8 +6,8 @@ import com.finchpost.harness.cluster.ClusterNode;
 import com.finchpost.harness.load.Figures;
 import com.finchpost.harness.load.LoadRecorder;
 import com.finchpost.harness.load.LoadSchedule;
+import com.finchpost.harness.load.ObservableClientFactory;
 import com.finchpost.harness.load.SimulatedClient;
-import com.finchpost.harness.load.VerifyingClientFactory;
 import com.finchpost.harness.network.RoundTrips;
 import com.finchpost.protocol.directory.NodeAddress;
 import java.io.IOException;
@@ -59,12 +59,12 @@ final class WaitCauseRecorder implements SimulatedClient.Factory {
     private record Sample(long offsetSeconds, long waitMillis, Set<Cause> causes, boolean isFromShield) {}
 
     private final Fleet fleet;
-    private final VerifyingClientFactory clients;
+    private final ObservableClientFactory clients;
     private final LoadSchedule schedule;
     private final Set<String> originAndVolunteerIds = new HashSet<>();
     private final Queue<Sample> samples = new ConcurrentLinkedQueue<>();
 
-    WaitCauseRecorder(Fleet fleet, VerifyingClientFactory clients, LoadSchedule schedule) {
+    WaitCauseRecorder(Fleet fleet, ObservableClientFactory clients, LoadSchedule schedule) {
         this.fleet = fleet;
         this.clients = clients;
         this.schedule = schedule;

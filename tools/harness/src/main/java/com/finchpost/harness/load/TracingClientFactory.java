@@ -8,6 +8,7 @@ import com.finchpost.client.selection.AttemptException;
 import com.finchpost.client.selection.AttemptListener;
 import com.finchpost.protocol.codec.Json;
 import com.finchpost.protocol.directory.NodeAddress;
+import com.finchpost.transport.ChannelCustomizer;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -26,7 +27,7 @@ import java.util.zip.GZIPOutputStream;
 import org.jspecify.annotations.Nullable;
 
 /** Writes one gzipped JSON line per lookup of a random share of the clients, from which a wait's cause can be derived. */
-public final class TracingClientFactory implements SimulatedClient.Factory, Closeable {
+public final class TracingClientFactory implements ObservableClientFactory, Closeable {
     /** An attempt or connection of the client while the lookup was pending. {@code address} is {@code host:port}. */
     record Event(
             long offsetMillis,
@@ -42,6 +43,7 @@ public final class TracingClientFactory implements SimulatedClient.Factory, Clos
      */
     record Trace(
             long startedAt,
+            int clientIndex,
             int lookupIndex,
             long waitMillis,
             @Nullable Integer reviewCount,
@@ -53,12 +55,12 @@ public final class TracingClientFactory implements SimulatedClient.Factory, Clos
         }
     }
 
-    private final VerifyingClientFactory clients;
+    private final ObservableClientFactory clients;
     private final double traceShare;
     private final Path traceFile;
     private final PrintWriter output;
 
-    public TracingClientFactory(VerifyingClientFactory clients, double traceShare, Path traceFile) throws IOException {
+    public TracingClientFactory(ObservableClientFactory clients, double traceShare, Path traceFile) throws IOException {
         this.clients = clients;
         this.traceShare = traceShare;
         this.traceFile = traceFile;
@@ -66,16 +68,19 @@ public final class TracingClientFactory implements SimulatedClient.Factory, Clos
     }
 
     @Override
-    public SimulatedClient createClient(int clientIndex, LoadRecorder recorder) throws IOException {
+    public SimulatedClient createClient(
+            int clientIndex, LoadRecorder recorder, AttemptListener listener, ChannelCustomizer observer)
+            throws IOException {
         if (ThreadLocalRandom.current().nextDouble() >= traceShare) {
-            return clients.createClient(clientIndex, recorder);
+            return clients.createClient(clientIndex, recorder, listener, observer);
         }
-        ClientTracer tracer = new ClientTracer();
+        ClientTracer tracer = new ClientTracer(clientIndex, listener);
         SimulatedClient client = clients.createClient(
                 clientIndex,
                 recorder,
                 tracer,
-                (_, address) -> tracer.addEvent("connect", address.getHostString() + ":" + address.getPort(), null));
+                observer.andThen((_, address) ->
+                        tracer.addEvent("connect", address.getHostString() + ":" + address.getPort(), null)));
         return client.withLookup(company -> tracer.traceLookup(client, company));
     }
 
@@ -90,6 +95,13 @@ public final class TracingClientFactory implements SimulatedClient.Factory, Clos
     private final class ClientTracer implements AttemptListener {
         private final Queue<PendingLookup> pendingLookups = new ConcurrentLinkedQueue<>();
         private final AtomicInteger lookupCount = new AtomicInteger();
+        private final int clientIndex;
+        private final AttemptListener delegate;
+
+        ClientTracer(int clientIndex, AttemptListener delegate) {
+            this.clientIndex = clientIndex;
+            this.delegate = delegate;
+        }
 
         /** Returns the client's own future, so that the caller's timeout still cancels the lookup. */
         CompletableFuture<CompanyPage> traceLookup(SimulatedClient client, String company) {
@@ -102,6 +114,7 @@ public final class TracingClientFactory implements SimulatedClient.Factory, Clos
                 pendingLookups.remove(lookup);
                 output.println(Json.encodeLine(new Trace(
                         startedAt,
+                        clientIndex,
                         lookupIndex,
                         lookup.measureElapsedMillis(),
                         page == null ? null : page.reviews().size(),
@@ -112,16 +125,19 @@ public final class TracingClientFactory implements SimulatedClient.Factory, Clos
 
         @Override
         public void onAttemptStarted(Purpose purpose, NodeAddress node) {
+            delegate.onAttemptStarted(purpose, node);
             addAttemptEvent(purpose, "started", node, null);
         }
 
         @Override
         public void onAttemptFailed(Purpose purpose, NodeAddress node, AttemptException failure) {
+            delegate.onAttemptFailed(purpose, node, failure);
             addAttemptEvent(purpose, "failed", node, LoadRecorder.describeCause(failure));
         }
 
         @Override
         public void onAttemptAccepted(Purpose purpose, NodeAddress node, Duration responseTime) {
+            delegate.onAttemptAccepted(purpose, node, responseTime);
             addAttemptEvent(purpose, "accepted", node, null);
         }
 

@@ -30,7 +30,7 @@ public record VerifyingClientFactory(
         IntFunction<ChannelCustomizer> networkPath,
         ObjIntConsumer<ClientBuilder> options,
         ClientProfile profile)
-        implements SimulatedClient.Factory {
+        implements ObservableClientFactory {
     public VerifyingClientFactory(
             NetworkProfile network,
             EventLoops eventLoops,
@@ -49,11 +49,6 @@ public record VerifyingClientFactory(
     }
 
     @Override
-    public SimulatedClient createClient(int clientIndex, LoadRecorder recorder) throws IOException {
-        return createClient(clientIndex, recorder, AttemptListener.NONE, ChannelCustomizer.NONE);
-    }
-
-    /** Creates a client that also reports its attempts to {@code listener}, and its connections to {@code observer}. */
     public SimulatedClient createClient(
             int clientIndex, LoadRecorder recorder, AttemptListener listener, ChannelCustomizer observer)
             throws IOException {

@@ -3,10 +3,12 @@ package com.finchpost.tools.cli.bench;
 import com.finchpost.benchmark.network.Condition;
 import com.finchpost.benchmark.network.NetworkBenchmark;
 import com.finchpost.harness.load.ReadTraffic;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -37,12 +39,15 @@ public final class NetworkBenchCommand implements WideAreaBenchCommand {
     @Option(names = "--skip", split = ",", paramLabel = "CONDITION", description = "Conditions to leave out.")
     private List<Condition> skippedConditions = new ArrayList<>();
 
+    @Option(names = "--trace", paramLabel = "FILE", description = "Write each lookup's attempts as gzipped JSON Lines.")
+    private @Nullable Path traceFile;
+
     @Override
     public int runBenchmark() throws Exception {
         Set<Condition> selected = new LinkedHashSet<>(conditions);
         selected.removeAll(skippedConditions);
         return options.printResult(
                 new NetworkBenchmark(options.createSettingsAtReferenceRatios(pattern), selected, options::printProgress)
-                        .run(!skipPeers));
+                        .run(!skipPeers, traceFile));
     }
 }
