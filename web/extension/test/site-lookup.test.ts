@@ -1,4 +1,5 @@
 import assert from 'node:assert/strict';
+import { readFileSync } from 'node:fs';
 import { it } from 'node:test';
 import { FakeFleet } from '../../client/test/support/fake-fleet.js';
 import { ReferenceTree } from '../../client/test/support/reference-tree.js';
@@ -13,6 +14,19 @@ it('candidate hosts end at the registrable domain', () => {
   assert.deepEqual(listCandidateHosts('co.uk'), ['co.uk']);
   assert.deepEqual(listCandidateHosts('shop.www.uk.com'), ['shop.www.uk.com']);
   assert.deepEqual(listCandidateHosts('shop.www.com'), ['shop.www.com', 'www.com']);
+});
+
+it('a lookup sends the query that the modelled browsers send', async () => {
+  const vectors = JSON.parse(
+    readFileSync(new URL('../../../test-vectors/extension-queries.json', import.meta.url), 'utf8'),
+  ) as { host: string; query: string }[];
+  assert.notEqual(vectors.length, 0);
+  for (const { host, query } of vectors) {
+    const fleet = new FakeFleet(1);
+    await lookupSite(await fleet.openClient(), host);
+    const sentQuery = fleet.listRequests('/v1/lookup')[0]?.parameters.get('q') ?? '';
+    assert.equal(Buffer.from(sentQuery, 'base64url').toString('base64'), query);
+  }
 });
 
 it('the most specific company wins, in one request even for a host with many labels', async () => {

@@ -1,7 +1,6 @@
 package com.finchpost.harness.load;
 
 import com.finchpost.client.ClientBuilder;
-import com.finchpost.client.CompanyPage;
 import com.finchpost.client.FinchpostClient;
 import com.finchpost.client.NetworkProfile;
 import com.finchpost.client.selection.AttemptException;
@@ -14,7 +13,6 @@ import com.finchpost.transport.HttpTransport;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
 import java.util.function.ObjIntConsumer;
 
@@ -65,22 +63,21 @@ public record VerifyingClientFactory(
         if (profile == ClientProfile.JAVA) {
             HttpTransport transport = network.createTransport(eventLoops, customizer);
             FinchpostClient client = buildClient(builder.transport(transport), clientIndex);
-            return new SimulatedClient(company -> lookupPage(client, company), transport::closeConnections, client);
+            return new SimulatedClient(
+                    company -> client.lookupCompany(company, CompanyKeys.DEFAULT_PAGE_SIZE),
+                    transport::closeConnections,
+                    client);
         }
         var transport = new BrowserTransport(eventLoops, network.tls(), network.addressPolicy(), customizer);
         FinchpostClient client =
                 buildClient(builder.transport(transport).skippedTime(transport::getSkippedMillis), clientIndex);
         return new SimulatedClient(
-                company -> lookupPage(client, company), transport::closeConnections, client, transport);
+                company -> ExtensionLookup.lookupPage(client, company), transport::closeConnections, client, transport);
     }
 
     private FinchpostClient buildClient(ClientBuilder builder, int clientIndex) throws IOException {
         options.accept(builder, clientIndex);
         return builder.build();
-    }
-
-    private static CompletableFuture<CompanyPage> lookupPage(FinchpostClient client, String company) {
-        return client.lookupCompany(company, CompanyKeys.DEFAULT_PAGE_SIZE);
     }
 
     private record AttemptCounter(
