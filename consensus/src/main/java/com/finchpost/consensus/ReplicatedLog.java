@@ -79,7 +79,7 @@ public interface ReplicatedLog extends AutoCloseable {
         return changeMembers(members, null);
     }
 
-    /** With {@code expectedMembers}, fails if the leader has other members, or is of release 0.5.0. */
+    /** With {@code expectedMembers}, fails if the leader has other members. */
     CompletableFuture<Void> changeMembers(List<Member> members, @Nullable List<Member> expectedMembers);
 
     /**

@@ -215,7 +215,7 @@ final class NetworkMonitor implements AutoCloseable {
                             header == null ? null : Math.max(0, referenceVersion - header.version()),
                             header != null && computeAgeMillis(header) > Limits.MAX_ROOT_AGE_MILLIS,
                             mirrorSampler.findSoftwareVersion(mirror.entry().url()),
-                            traffic == null || traffic.softwareVersion() == null ? null : traffic.lookupRate(),
+                            traffic == null ? null : traffic.lookupRate(),
                             mirrorSampler.findGauge(mirror.entry().url(), TimeService.REMAINING_METRIC));
                 })
                 .toList();

@@ -1,7 +1,5 @@
 package com.finchpost.cli.dashboard;
 
-import static java.util.Objects.requireNonNullElse;
-
 import com.finchpost.origin.admin.FanOutClient;
 import com.finchpost.server.MetricSamples;
 import com.finchpost.transport.HttpTransport;
@@ -24,7 +22,7 @@ final class TrafficSampler {
     /**
      * What one node reports of itself. Rates are per second.
      *
-     * @param softwareVersion null for a release before 0.5.0, which reports neither that nor its lookups
+     * @param softwareVersion null if the node reports none
      * @param ratesByMaxSeconds the lookups that the node answered within each duration
      */
     record Traffic(
@@ -65,9 +63,7 @@ final class TrafficSampler {
     @Nullable
     String findSoftwareVersion(String url) {
         MetricSamples reading = previousReadings.get(url);
-        return reading == null
-                ? null
-                : requireNonNullElse(describeTraffic(reading).softwareVersion(), "before 0.5.0");
+        return reading == null ? null : describeTraffic(reading).softwareVersion();
     }
 
     /** Returns the latest call's value of the gauge {@code name}, or null if the node reported none. */

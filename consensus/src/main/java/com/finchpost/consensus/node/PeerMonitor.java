@@ -76,7 +76,7 @@ final class PeerMonitor {
         }
     }
 
-    /** In release 0.5.0, pings and their replies are empty. */
+    /** The reply is empty while the Raft server is not running. */
     byte[] handlePing(byte[] request) {
         if (request.length > 0) {
             peers.addUnknownMember(Json.decode(request, Member.class));

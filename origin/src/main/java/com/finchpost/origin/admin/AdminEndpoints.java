@@ -82,13 +82,9 @@ public final class AdminEndpoints {
     private Response executeCommand(Request request) throws InterruptedException {
         Credential operator = state.authenticateAfterBarrier(request, Credential.Role.OPERATOR);
         OperatorCommand command = JsonBodies.decodeRequest(request, OperatorCommand.class);
-        if (command instanceof OperatorCommand.AddCredential(Credential added)) {
-            state.requireLogFormat(
-                    switch (added.role()) {
-                        case ARCHIVER -> LogFormat.ARCHIVE;
-                        case VIEWER -> LogFormat.MODERATION;
-                        case MODERATOR, OPERATOR -> LogFormat.INITIAL;
-                    });
+        if (command instanceof OperatorCommand.AddCredential(Credential added)
+                && added.role() == Credential.Role.ARCHIVER) {
+            state.requireLogFormat(LogFormat.ARCHIVE);
         }
         if (command instanceof OperatorCommand.AddInvitation(InvitationRecord invitation)
                 && invitation.admitsShields()) {
@@ -128,11 +124,7 @@ public final class AdminEndpoints {
                     "the members have changed from %s to %s; repeat the command".formatted(expectedIds, currentIds));
         }
         try {
-            // The log format shows that no member is of release 0.5.0.
-            state.log()
-                    .changeMembers(
-                            membership.members(), state.machine().getLogFormat() >= LogFormat.GUARDS ? current : null)
-                    .get();
+            state.log().changeMembers(membership.members(), current).get();
         } catch (ExecutionException e) {
             throw new HttpException(503, requireNonNull(e.getCause()).getMessage());
         }

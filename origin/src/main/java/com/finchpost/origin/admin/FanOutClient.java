@@ -81,7 +81,7 @@ public final class FanOutClient {
         return Maps.transformValues(fetchManifests(ReadPaths.MANIFEST, trustRoots), VersionManifest::header);
     }
 
-    /** Returns each mirror's newest retained version up to {@code maxVersion}, by URL. Release 0.5.0 ignores that bound. */
+    /** Returns each mirror's newest retained version up to {@code maxVersion}, by URL. */
     public Map<String, VersionManifest> fetchRetainedVersions(List<TrustRoot> trustRoots, long maxVersion)
             throws InterruptedException {
         return fetchManifests(ReadPaths.MANIFEST + "?max_version=" + maxVersion, trustRoots);

@@ -5,7 +5,6 @@ import com.finchpost.origin.apply.ReplicatedState;
 import com.finchpost.origin.control.Credential;
 import com.finchpost.origin.control.JsonBodies;
 import com.finchpost.origin.log.LogEntry;
-import com.finchpost.origin.log.LogFormat;
 import com.finchpost.origin.state.LogIndexTable;
 import com.finchpost.origin.state.StateHead;
 import com.finchpost.replica.PurgeStatus;
@@ -72,7 +71,6 @@ public final class OriginPurge {
 
     private Response requestPurge(Request request) throws InterruptedException {
         state.authenticateAfterBarrier(request, Credential.Role.OPERATOR);
-        state.requireLogFormat(LogFormat.MODERATION);
         return JsonBodies.createResponse(new Requested(Longs.fromByteArray(state.commitEntry(new LogEntry.Purge()))));
     }
 }

@@ -5,7 +5,6 @@ import com.finchpost.origin.control.Credential;
 import com.finchpost.origin.control.JsonBodies;
 import com.finchpost.origin.index.CompanyRecords;
 import com.finchpost.origin.log.LogEntry;
-import com.finchpost.origin.log.LogFormat;
 import com.finchpost.origin.moderation.AuditTrail;
 import com.finchpost.origin.moderation.RemovedKeys;
 import com.finchpost.origin.state.StateHead;
@@ -103,7 +102,6 @@ public final class RecordEndpoints {
         LogEntry entry = JsonBodies.validateInput(() -> new LogEntry.Names(names.stream()
                 .map(name -> Bytes.ofUtf8(CompanyHost.normalize(name)))
                 .toList()));
-        state.requireLogFormat(LogFormat.MODERATION);
         long version = Longs.fromByteArray(state.commitEntry(entry));
         // An export that follows this response must have the names.
         signedVersions.waitForVersion(version, SEAL_TIMEOUT).join();

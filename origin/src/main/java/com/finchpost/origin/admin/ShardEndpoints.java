@@ -6,7 +6,6 @@ import com.finchpost.origin.control.Credential;
 import com.finchpost.origin.control.JsonBodies;
 import com.finchpost.origin.control.SplitCommand;
 import com.finchpost.origin.directory.ShardSplitter;
-import com.finchpost.origin.log.LogFormat;
 import com.finchpost.server.Handler;
 import com.finchpost.server.Request;
 import com.finchpost.server.Response;
@@ -38,7 +37,7 @@ public record ShardEndpoints(ReplicatedState state, ShardSplitter splitter) {
     }
 
     private Response requestSplit(Request request) throws InterruptedException {
-        Credential operator = authorizeChange(request);
+        Credential operator = state.authenticateAfterBarrier(request, Credential.Role.OPERATOR);
         SplitRequest split = JsonBodies.decodeRequest(request, SplitRequest.class);
         if (split.shardCount() != state.requireLayout(state.requireControl()).shardCount()) {
             commitCommand(splitter.createRequest(split.shardCount()), operator, request);
@@ -50,14 +49,11 @@ public record ShardEndpoints(ReplicatedState state, ShardSplitter splitter) {
     }
 
     private Response cancelSplit(Request request) throws InterruptedException {
-        commitCommand(new SplitCommand.CancelSplit(), authorizeChange(request), request);
+        commitCommand(
+                new SplitCommand.CancelSplit(),
+                state.authenticateAfterBarrier(request, Credential.Role.OPERATOR),
+                request);
         return getStatus(request);
-    }
-
-    private Credential authorizeChange(Request request) throws InterruptedException {
-        Credential operator = state.authenticateAfterBarrier(request, Credential.Role.OPERATOR);
-        state.requireLogFormat(LogFormat.SPLITS);
-        return operator;
     }
 
     private void commitCommand(ControlCommand command, Credential operator, Request request)

@@ -23,7 +23,7 @@ public final class HistoryComparison {
 
     private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(1);
 
-    /** Precedes a version in a peer request. A member of release 0.5.0 replies with its clock, which decodes as no entry. */
+    /** Precedes a version in a peer request. */
     private static final byte REQUEST_TAG = 4;
 
     private static final int REQUEST_BYTES = 1 + Long.BYTES;

@@ -142,14 +142,11 @@ public record ReplicatedState(OriginStateMachine machine, ReplicatedLog log, Sha
         commitCommand(command, requester, null);
     }
 
-    /** Also applies {@code command} at most once for a non-null {@code id}, as soon as the log format allows that. */
+    /** Also applies {@code command} at most once for a non-null {@code id}. */
     public void commitCommand(ControlCommand command, @Nullable Credential requester, @Nullable Hash id)
             throws InterruptedException {
         var entry = new LogEntry.Control(requester == null ? null : requester.tokenHash(), command);
-        byte[] refusal = commitEntry(
-                id == null || machine.getLogFormat() < LogFormat.GUARDS
-                        ? entry
-                        : new LogEntry.IdentifiedControl(id, entry));
+        byte[] refusal = commitEntry(id == null ? entry : new LogEntry.IdentifiedControl(id, entry));
         if (refusal.length > 0) {
             throw new HttpException(409, new String(refusal, UTF_8));
         }
@@ -158,6 +155,12 @@ public record ReplicatedState(OriginStateMachine machine, ReplicatedLog log, Sha
     /** Blocks until {@code entry} is committed and returns the reply, or throws status 503. */
     public byte[] commitEntry(LogEntry entry) throws InterruptedException {
         requireQuorum();
+        if (machine.getLogFormat() < LogFormat.MIN_WRITABLE && !(entry instanceof LogEntry.FormatUpgrade)) {
+            throw new HttpException(
+                    503,
+                    "the log format is %d, and changes need %d, which starts once every origin node is running"
+                            .formatted(machine.getLogFormat(), LogFormat.MIN_WRITABLE));
+        }
         try {
             return log.append(entry.encode()).get();
         } catch (ExecutionException e) {

@@ -15,7 +15,6 @@ import com.finchpost.origin.log.LogEntry;
 import com.finchpost.origin.log.LogFormat;
 import com.finchpost.origin.moderation.DeletedCompanyKeys;
 import com.finchpost.origin.moderation.DeletionLimits;
-import com.finchpost.origin.moderation.DigestRowBacklog;
 import com.finchpost.origin.moderation.ModerationTables;
 import com.finchpost.origin.moderation.RemovalIndex;
 import com.finchpost.origin.moderation.RemovedKeys;
@@ -219,12 +218,9 @@ final class VersionBuilder {
             OutcomeJournal.createMutations(transaction, head.version() + 1, timestampMillis, pendingOutcomes)
                     .forEach(this::addMutation);
         }
-        ImmutableLongArray removals = removalDigests.build();
-        RemovalJournal.createMutations(head.version() + 1, timestampMillis, removals, List.copyOf(reinstatementDigests))
+        RemovalJournal.createMutations(
+                        head.version() + 1, timestampMillis, removalDigests.build(), List.copyOf(reinstatementDigests))
                 .forEach(this::addMutation);
-        if (logFormat == LogFormat.REMOVAL_JOURNAL) {
-            DigestRowBacklog.writeVersion(transaction, removals);
-        }
         reinstatementDigests.clear();
         removalDigests = ImmutableLongArray.builder();
         CompletableFuture<Void> outcomesWritten = CompletableFuture.runAsync(() -> {

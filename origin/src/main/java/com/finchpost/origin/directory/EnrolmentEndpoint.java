@@ -11,7 +11,6 @@ import com.finchpost.origin.control.JsonBodies;
 import com.finchpost.origin.control.MirrorRecord;
 import com.finchpost.origin.control.RegisterMirror;
 import com.finchpost.origin.control.Tokens;
-import com.finchpost.origin.log.LogFormat;
 import com.finchpost.origin.time.ClusterTime;
 import com.finchpost.protocol.VerificationException;
 import com.finchpost.protocol.directory.DirectoryEntry;
@@ -75,9 +74,6 @@ public final class EnrolmentEndpoint {
         String operator = authorizeMirror(statement, invitationHash, nowMillis);
         ControlState control = state.requireControl();
         checkUrl(() -> AdvertisedUrl.checkSyntax(statement.url()));
-        if (statement.contact() != null && state.machine().getLogFormat() == LogFormat.INITIAL) {
-            throw new HttpException(409, "contact needs release 0.5.0 on every origin node; omit it until then");
-        }
 
         // A dry run keeps refused and replayed statements away from the resolver, the planner and the log.
         MirrorRecord existing = control.mirrors().get(statement.id());

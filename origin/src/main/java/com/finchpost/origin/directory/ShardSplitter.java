@@ -7,7 +7,6 @@ import com.finchpost.origin.control.ControlState;
 import com.finchpost.origin.control.JsonBodies;
 import com.finchpost.origin.control.Sharding;
 import com.finchpost.origin.control.SplitCommand;
-import com.finchpost.origin.log.LogFormat;
 import com.finchpost.origin.time.ClusterTime;
 import com.finchpost.protocol.directory.DirectoryEntry;
 import com.finchpost.protocol.tree.TreeLayout;
@@ -50,7 +49,7 @@ public final class ShardSplitter {
         state.requireStore()
                 .shardSizes()
                 .measureChangedRanges(state.requireLayout(state.machine().getControl()), maxShardBytes);
-        boolean enabled = state.log().isLeader() && state.machine().getLogFormat() >= LogFormat.SPLITS;
+        boolean enabled = state.log().isLeader();
         if (enabled) {
             requestSplitIfDue(state.requireControl());
         } else {
@@ -99,8 +98,6 @@ public final class ShardSplitter {
         String waitReason = null;
         if (pending != null) {
             waitReason = policy.findWaitReason(control, pending, time.requireMillis());
-        } else if (policy.isSplitDue() && state.machine().getLogFormat() < LogFormat.SPLITS) {
-            waitReason = "every origin node must be running, and upgraded to this release";
         }
         return new ShardStatus(
                 policy.layout().shardCount(),

@@ -8,7 +8,7 @@ import com.finchpost.store.WriteTransaction;
 
 /**
  * Which entries the log may hold, and how they apply. It is replicated state, so all nodes change at the same entry, and
- * it never goes back. Release 0.4.0 knows only {@link #INITIAL}.
+ * it never goes back.
  */
 public final class LogFormat {
     public static final int INITIAL = 1;
@@ -24,6 +24,9 @@ public final class LogFormat {
 
     /** Adds transaction guards, the {@code CommandLedger}, and bounds on the records that company deletions remove. */
     public static final int GUARDS = 4;
+
+    /** That of release 0.6.0. Below it, a node proposes only seals and format upgrades, but still applies older entries. */
+    public static final int MIN_WRITABLE = GUARDS;
 
     /** Adds the archiver's credential. */
     public static final int ARCHIVE = 5;

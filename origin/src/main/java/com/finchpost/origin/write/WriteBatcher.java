@@ -5,7 +5,6 @@ import com.finchpost.origin.apply.ReplicatedState;
 import com.finchpost.origin.log.AnnotatedBatch;
 import com.finchpost.origin.log.EncodedTransaction;
 import com.finchpost.origin.log.LogEntry;
-import com.finchpost.origin.log.LogFormat;
 import com.finchpost.origin.outcome.Outcome;
 import com.finchpost.origin.write.ProposalQueue.Entry;
 import com.finchpost.origin.write.ProposalQueue.Prefix;
@@ -76,8 +75,7 @@ final class WriteBatcher {
 
     private byte[] encodeEntry(Entry entry) {
         var batch = new LogEntry.Transactions(entry.getTokenHash(), entry.listTransactions());
-        boolean isAnnotated = state.machine().getLogFormat() > LogFormat.INITIAL;
-        return (isAnnotated ? new AnnotatedBatch(batch, batch.transactions()) : batch).encode();
+        return new AnnotatedBatch(batch, batch.transactions()).encode();
     }
 
     private void completeEntry(Entry entry, List<Outcome> outcomes, @Nullable Throwable failure) {

@@ -99,8 +99,8 @@ public final class WriteEndpoint {
             WriteRequest request, Set<Guard> guards, Credential credential) {
         if (request.transactions().stream().anyMatch(transaction -> transaction.ignoreDeletionsThrough() != null)) {
             checkLogFormat(LogFormat.DELETION_VERSIONS);
-        } else if (!guards.isEmpty()) {
-            checkLogFormat(LogFormat.GUARDS);
+        } else {
+            checkLogFormat(LogFormat.MIN_WRITABLE);
         }
         WriteExecution execution = new WriteExecution(request, guards, credential, batcher, signedVersions);
         if (!execution.isBulk()) {
@@ -118,7 +118,7 @@ public final class WriteEndpoint {
         if (format < requiredFormat) {
             throw new HttpException(
                     503,
-                    "this request's guards need log format %d, but it is %d until every origin node is upgraded and running"
+                    "this request needs log format %d, but it is %d until every origin node is upgraded and running"
                             .formatted(requiredFormat, format));
         }
     }

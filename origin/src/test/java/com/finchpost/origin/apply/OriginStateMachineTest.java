@@ -30,7 +30,6 @@ import com.finchpost.origin.state.SealedVersion;
 import com.finchpost.origin.state.StateStore;
 import com.finchpost.protocol.Limits;
 import com.finchpost.protocol.VerificationException;
-import com.finchpost.protocol.codec.ByteWriter;
 import com.finchpost.protocol.codec.Bytes;
 import com.finchpost.protocol.codec.Hash;
 import com.finchpost.protocol.codec.Json;
@@ -73,7 +72,6 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 @Tag("integration")
@@ -310,27 +308,19 @@ class OriginStateMachineTest {
         assertThat(measureGuardCpuNanos(40_000)).isLessThan(10 * measureGuardCpuNanos(1));
     }
 
-    /** The larger company has more keys than one version writes as rows. */
     @ParameterizedTest
-    @CsvSource({"3, 1", "40000, 2"})
-    void companyDeletionInFormat3WritesTheRowsOfThePreviousRelease(int reviewCount, int versionCount)
-            throws IOException {
+    @ValueSource(ints = {3, 40_000})
+    void companyDeletionInFormat3TakesDownEveryKey(int reviewCount) throws IOException {
         List<LogEntry> log = createReinstatementLog(3, reviewCount);
-        for (int version = 0; version < versionCount; version++) {
-            log.add(createSeal(version));
-            applyLog("node", log);
-        }
+        log.add(createSeal(0));
+        applyLog("node", log);
 
         try (StateStore store = StateStore.open(directory.resolve("node"));
                 StoreSnapshot snapshot = store.records().openSnapshot()) {
-            assertThat(IntStream.range(0, reviewCount)
-                            .mapToObj(id -> RemovedKeys.digestKey(RecordKey.of("shop.example", "review/" + id)))
-                            .map(digest -> new ByteWriter()
-                                    .writeBytes("removed-digest/".getBytes(UTF_8))
-                                    .writeBytes(digest.array()))
-                            .filter(rowKey -> snapshot.getMetadata(Bytes.wrap(rowKey.toByteArray())) != null)
-                            .count())
-                    .isEqualTo(reviewCount);
+            assertThat(IntStream.rangeClosed(0, reviewCount)
+                            .filter(id ->
+                                    !RemovedKeys.wasRemoved(snapshot, RecordKey.of("shop.example", "review/" + id))))
+                    .containsExactly(reviewCount);
         }
     }
 

@@ -2,6 +2,7 @@ package com.finchpost.origin.write;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.finchpost.origin.log.Annotation;
 import com.finchpost.origin.log.EncodedTransaction;
 import com.finchpost.origin.write.ProposalQueue.Entry;
 import com.finchpost.origin.write.ProposalQueue.Submission;
@@ -171,7 +172,8 @@ class ProposalQueueTest {
         Operation put = Operation.ofPut("shop.example", "score", "x".repeat(valueBytes / putCount));
         Transaction transaction = new Transaction(null, null, Collections.nCopies(putCount, put));
         return IntStream.range(0, count)
-                .mapToObj(index -> EncodedTransaction.of(idPrefix + index, transaction))
+                .mapToObj(index ->
+                        EncodedTransaction.of(idPrefix + index, transaction).withAnnotation(Annotation.of(transaction)))
                 .toList();
     }
 }
