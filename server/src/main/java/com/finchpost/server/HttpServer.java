@@ -15,6 +15,7 @@ import com.finchpost.server.tls.AcmeClient;
 import com.finchpost.server.tls.ServerTls;
 import com.finchpost.transport.AddressPolicy;
 import com.finchpost.transport.ChannelCustomizer;
+import com.finchpost.transport.ClientTls;
 import com.finchpost.transport.HttpTransport;
 import com.google.common.collect.MapMaker;
 import com.google.common.net.HostAndPort;
@@ -221,7 +222,8 @@ public final class HttpServer implements AutoCloseable {
             }
         });
         HttpTransport transport = new CappedTransport(
-                runtime.createTransport(caCertificatePem, addressPolicy, customizer), monthlyTraffic);
+                runtime.createTransport(caCertificatePem, addressPolicy, ClientTls.Role.NODE, customizer),
+                monthlyTraffic);
         transports.add(transport);
         return transport;
     }

@@ -9,7 +9,6 @@ import com.finchpost.transport.NettyTransport;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.time.Clock;
 import java.util.Map;
-import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -28,7 +27,9 @@ public final class NodeRuntime implements AutoCloseable {
             EventLoops eventLoops,
             ExecutorService executor,
             ExecutorService diskExecutor,
-            Map<Optional<String>, ClientTls> tlsByAuthority) {}
+            Map<TlsKey, ClientTls> tlsContexts) {}
+
+    private record TlsKey(@Nullable String caCertificatePem, ClientTls.Role role) {}
 
     private final Shared shared;
     private final Clock clock;
@@ -113,21 +114,26 @@ public final class NodeRuntime implements AutoCloseable {
         return clock;
     }
 
-    /** Returns the process's {@link ClientTls} for {@code caCertificatePem}. */
-    public ClientTls getClientTls(@Nullable String caCertificatePem) {
-        return shared.tlsByAuthority()
-                .computeIfAbsent(Optional.ofNullable(caCertificatePem), pem -> ClientTls.create(pem.orElse(null)));
+    private ClientTls getClientTls(@Nullable String caCertificatePem, ClientTls.Role role) {
+        return shared.tlsContexts()
+                .computeIfAbsent(new TlsKey(caCertificatePem, role), _ -> ClientTls.create(caCertificatePem, role));
     }
 
     /** Creates a transport for a tool or test. Nodes use {@link HttpServer#createTransport}, which counts bytes. */
     public HttpTransport createTransport(@Nullable String caCertificatePem, AddressPolicy addressPolicy) {
-        return createTransport(caCertificatePem, addressPolicy, ChannelCustomizer.NONE);
+        return createTransport(caCertificatePem, addressPolicy, ClientTls.Role.OPERATOR, ChannelCustomizer.NONE);
     }
 
     HttpTransport createTransport(
-            @Nullable String caCertificatePem, AddressPolicy addressPolicy, ChannelCustomizer customizer) {
+            @Nullable String caCertificatePem,
+            AddressPolicy addressPolicy,
+            ClientTls.Role role,
+            ChannelCustomizer customizer) {
         return new NettyTransport(
-                getEventLoops(), getClientTls(caCertificatePem), addressPolicy, clientCustomizer.andThen(customizer));
+                getEventLoops(),
+                getClientTls(caCertificatePem, role),
+                addressPolicy,
+                clientCustomizer.andThen(customizer));
     }
 
     HandlerDecorator getHandlerDecorator() {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import com.finchpost.transport.AddressPolicy;
+import com.finchpost.transport.ClientTls;
 import com.finchpost.transport.EventLoops;
 import com.finchpost.transport.HttpRequest;
 import com.finchpost.transport.HttpTransport;
@@ -12,35 +13,47 @@ import com.finchpost.transport.TransportException;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.InetAddress;
 import java.net.Socket;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
+import javax.net.ssl.SSLContext;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 @Tag("integration")
 class ConnectionAdmissionTest extends ServerFixture {
     private static final String CONNECTIONS = "finchpost_http_connections";
 
-    @Test
-    void saturatedEventLoopAnswersOrRefusesInTime() throws Exception {
-        // Stands for the cost of a handshake. All 200 would take 20 s.
+    @ParameterizedTest
+    @CsvSource({"30,1000", "100,6000"})
+    void saturatedEventLoopAnswersOrRefusesInTime(int readMillis, int timeoutMillis) throws Exception {
+        // Stands for the cost of a handshake. All 200 would take at least three times the timeout.
         NodeRuntime slowRuntime = closeAfterTest(NodeRuntime.create(EventLoops.create(1)))
                 .withServerCustomizer((channel, _) -> channel.pipeline().addLast(new ChannelInboundHandlerAdapter() {
                     @Override
                     public void channelRead(ChannelHandlerContext context, Object message) throws InterruptedException {
-                        Thread.sleep(100);
+                        Thread.sleep(readMillis);
                         context.fireChannelRead(message);
                     }
                 }));
         HttpServer server = startServer(ServerConfig.ofLoopback(0), slowRuntime);
 
+        // Loads the classes of both sides.
+        assertThat(sendGet(createBrowserTransport("127.0.0.2"), server, "/hello")
+                        .join()
+                        .status())
+                .isEqualTo(200);
         var outcomes = Stream.generate(this::createTransport).limit(200).toList().stream()
                 .map(transport -> transport
-                        .send(HttpRequest.get(server.getLocalUrl() + "/hello").withTimeout(Duration.ofSeconds(6)))
+                        .send(HttpRequest.get(server.getLocalUrl() + "/hello")
+                                .withTimeout(Duration.ofMillis(timeoutMillis)))
                         .handle((_, failure) -> failure instanceof TransportException e
                                 ? e.getReason().name()
                                 : "ANSWERED"))
@@ -79,6 +92,36 @@ class ConnectionAdmissionTest extends ServerFixture {
             Thread.sleep(3);
         }
         writes.join();
+    }
+
+    @Test
+    void firstConnectionsOfAWriterAndAScraperDoNotCompeteWithAStampedeOfBrowsers() throws Exception {
+        HttpServer server = startServer(createTlsConfig().withUplinkMbps(1.0));
+        // The JDK's TLS stands for a scraper that knows nothing about this server.
+        SSLContext scraperTls = SSLContext.getInstance("TLS");
+        scraperTls.init(
+                null,
+                ClientTls.createTrustManagers(authority.getCertificatePem()).getTrustManagers(),
+                null);
+        CompletableFuture<Void> operators = CompletableFuture.runAsync(
+                () -> {
+                    await().atMost(TIMEOUT)
+                            .until(() -> server.getMetrics().getTotal("finchpost_http_refused_connections_total") > 20);
+                    HttpRequest write = HttpRequest.post(server.getLocalUrl() + "/echo", new byte[1])
+                            .withTimeout(TIMEOUT);
+                    assertThat(createTransport().send(write).join().status()).isEqualTo(200);
+                    for (int index = 1; index <= 5; index++) {
+                        assertThat(scrapeMetrics(server, scraperTls, "127.0.3." + index))
+                                .contains("finchpost_build_info");
+                    }
+                },
+                runtime.getExecutor());
+        for (int index = 0; !operators.isDone(); index++) {
+            var _ = sendGet(
+                    createBrowserTransport("127.1." + (index / 250 % 250) + "." + (1 + index % 250)), server, "/hello");
+            Thread.sleep(3);
+        }
+        operators.join();
     }
 
     @Test
@@ -128,6 +171,18 @@ class ConnectionAdmissionTest extends ServerFixture {
             assertThat(sendGet(browser, server, target).join().status()).isEqualTo(200);
         }
         awaitMetric(server, "finchpost_http_accepted_connections_total", 2);
+    }
+
+    private static String scrapeMetrics(HttpServer server, SSLContext tls, String sourceAddress) {
+        try (Socket socket = tls.getSocketFactory()
+                .createSocket(
+                        InetAddress.getLoopbackAddress(), server.getPort(), InetAddress.ofLiteral(sourceAddress), 0)) {
+            socket.setSoTimeout((int) TIMEOUT.toMillis());
+            socket.getOutputStream().write("GET /metrics HTTP/1.0\r\n\r\n".getBytes(US_ASCII));
+            return new String(socket.getInputStream().readAllBytes(), US_ASCII);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
     }
 
     private static void assertHelloIsServed(Socket socket) throws IOException {

@@ -284,15 +284,13 @@ class RequestLimitsTest extends ServerFixture {
         server.getTrafficMeter().recordSent(100_000_000);
 
         // The bucket holds four of these.
-        var responses = Stream.generate(() -> sendGet(createTransport(), server, "/hello"))
-                .limit(20)
+        // Each client has its own address, because a shared address has a share that the backlog does not use up.
+        var responses = IntStream.rangeClosed(1, 20)
+                .mapToObj(index -> sendGet(createBrowserTransport("127.0.1." + index), server, "/hello"))
                 .toList();
 
         assertThat(responses)
-                .map(CompletableFuture::join)
-                .allMatch(response ->
-                        response.status() == 200 || response.getRetryAfter().isPresent())
-                .anyMatch(response -> response.getRetryAfter().isPresent());
+                .allMatch(response -> response.join().getRetryAfter().isPresent());
     }
 
     @Test

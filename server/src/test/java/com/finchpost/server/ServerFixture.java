@@ -6,20 +6,29 @@ import static org.awaitility.Awaitility.await;
 
 import com.finchpost.server.tls.CertificateAuthority;
 import com.finchpost.transport.AddressPolicy;
+import com.finchpost.transport.ChannelCustomizer;
+import com.finchpost.transport.ClientTls;
 import com.finchpost.transport.EventLoops;
 import com.finchpost.transport.HttpRequest;
 import com.finchpost.transport.HttpResponse;
 import com.finchpost.transport.HttpTransport;
+import com.finchpost.transport.NettyTransport;
 import com.finchpost.transport.TransportException;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelOutboundHandlerAdapter;
+import io.netty.channel.ChannelPromise;
 import java.io.IOException;
 import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.net.Socket;
+import java.net.SocketAddress;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.io.TempDir;
@@ -34,6 +43,7 @@ abstract class ServerFixture {
     final NodeRuntime runtime = NodeRuntime.create(EventLoops.create(2));
     private final Deque<AutoCloseable> resources = new ArrayDeque<>();
     CertificateAuthority authority;
+    private @Nullable ClientTls lookupTls;
 
     @BeforeEach
     void createAuthority() throws IOException {
@@ -81,6 +91,23 @@ abstract class ServerFixture {
 
     HttpTransport createTransport() {
         return closeAfterTest(runtime.createTransport(authority.getCertificatePem(), AddressPolicy.ALLOW_PRIVATE));
+    }
+
+    /** Returns a transport with the TLS fingerprint of lookups, whose connections come from {@code sourceAddress}. */
+    HttpTransport createBrowserTransport(String sourceAddress) {
+        if (lookupTls == null) {
+            lookupTls = ClientTls.create(authority.getCertificatePem());
+        }
+        var source = new InetSocketAddress(InetAddress.ofLiteral(sourceAddress), 0);
+        ChannelCustomizer binder = (channel, _) -> channel.pipeline().addLast(new ChannelOutboundHandlerAdapter() {
+            @Override
+            public void connect(
+                    ChannelHandlerContext context, SocketAddress remote, SocketAddress local, ChannelPromise promise) {
+                var _ = context.connect(remote, source, promise);
+            }
+        });
+        return closeAfterTest(
+                new NettyTransport(runtime.getEventLoops(), lookupTls, AddressPolicy.ALLOW_PRIVATE, binder));
     }
 
     /** Opens a plain connection from {@code sourceAddress}, any address in 127.0.0.0/8. */

@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.netty.buffer.ByteBufAllocator;
+import io.netty.handler.codec.http2.Http2SecurityUtil;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslHandler;
@@ -15,6 +16,7 @@ import java.security.KeyStore;
 import java.security.cert.Certificate;
 import java.security.cert.CertificateFactory;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
@@ -25,6 +27,32 @@ import org.jspecify.annotations.Nullable;
 
 /** Trusted certificate authorities and a session cache. Expensive to create, thread-safe, and meant to be shared. */
 public final class ClientTls {
+    /**
+     * Each role offers the same cipher suites in another order. A node reserves handshakes for each order that it sees, so
+     * that a stampede in one role does not lock out the others (docs/serving.md).
+     */
+    public enum Role {
+        LOOKUP(0, 0),
+        NODE(0, 1),
+        OPERATOR(2, 3);
+
+        /** Both suites have the same cipher, and differ in the certificate's key type, so the swap changes no outcome. */
+        private final int firstSwappedIndex;
+
+        private final int secondSwappedIndex;
+
+        Role(int firstSwappedIndex, int secondSwappedIndex) {
+            this.firstSwappedIndex = firstSwappedIndex;
+            this.secondSwappedIndex = secondSwappedIndex;
+        }
+
+        private List<String> listCipherSuites() {
+            List<String> suites = new ArrayList<>(Http2SecurityUtil.CIPHERS);
+            Collections.swap(suites, firstSwappedIndex, secondSwappedIndex);
+            return suites;
+        }
+    }
+
     private final SslContext context;
     private final AtomicInteger lastSessionKey = new AtomicInteger();
 
@@ -39,18 +67,28 @@ public final class ClientTls {
      * @throws IllegalArgumentException if {@code caCertificatePem} holds no valid certificate
      */
     public static ClientTls create(@Nullable String caCertificatePem) {
-        return create(caCertificatePem, builder -> {});
+        return create(caCertificatePem, Role.LOOKUP);
+    }
+
+    /** Like {@link #create(String)}, which is for lookups. */
+    public static ClientTls create(@Nullable String caCertificatePem, Role role) {
+        return create(caCertificatePem, role, builder -> {});
     }
 
     /** Like {@link #create(String)}, with further options set by {@code customizer}. */
     public static ClientTls create(@Nullable String caCertificatePem, Consumer<SslContextBuilder> customizer) {
+        return create(caCertificatePem, Role.LOOKUP, customizer);
+    }
+
+    private static ClientTls create(
+            @Nullable String caCertificatePem, Role role, Consumer<SslContextBuilder> customizer) {
         try {
             SslContextBuilder builder = SslContextBuilder.forClient().endpointIdentificationAlgorithm("HTTPS");
             if (caCertificatePem != null) {
                 builder.trustManager(createTrustManagers(caCertificatePem));
             }
             customizer.accept(builder);
-            return new ClientTls(TlsSettings.buildContext(builder));
+            return new ClientTls(TlsSettings.buildContext(builder, role.listCipherSuites()));
         } catch (SSLException e) {
             throw new UncheckedIOException(e);
         }

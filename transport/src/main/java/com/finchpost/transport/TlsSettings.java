@@ -7,6 +7,7 @@ import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslProvider;
 import io.netty.handler.ssl.SupportedCipherSuiteFilter;
+import java.util.List;
 import javax.net.ssl.SSLException;
 
 /** The TLS settings common to clients and servers. */
@@ -20,9 +21,13 @@ public final class TlsSettings {
 
     /** Builds a BoringSSL context for TLS 1.3 and 1.2, with AEAD ciphers only, that prefers HTTP/2. */
     public static SslContext buildContext(SslContextBuilder builder) throws SSLException {
+        return buildContext(builder, Http2SecurityUtil.CIPHERS);
+    }
+
+    static SslContext buildContext(SslContextBuilder builder, List<String> cipherSuites) throws SSLException {
         return builder.sslProvider(SslProvider.OPENSSL)
                 .protocols("TLSv1.3", "TLSv1.2")
-                .ciphers(Http2SecurityUtil.CIPHERS, SupportedCipherSuiteFilter.INSTANCE)
+                .ciphers(cipherSuites, SupportedCipherSuiteFilter.INSTANCE)
                 .applicationProtocolConfig(new ApplicationProtocolConfig(
                         ApplicationProtocolConfig.Protocol.ALPN,
                         ApplicationProtocolConfig.SelectorFailureBehavior.NO_ADVERTISE,

@@ -99,7 +99,7 @@ public final class WriteClient implements AutoCloseable {
     /** Creates a client whose transactions all have exactly {@code guards}. */
     public static WriteClient create(
             AdminConfig config, EventLoops eventLoops, Duration retryDuration, Set<Guard> guards) {
-        ClientTls tls = ClientTls.create(config.caCertificate());
+        ClientTls tls = ClientTls.create(config.caCertificate(), ClientTls.Role.OPERATOR);
         AddressPolicy policy = AddressPolicy.of(false, config.origins());
         return new WriteClient(
                 config, new NettyTransport(eventLoops, tls, policy, ChannelCustomizer.NONE), retryDuration, guards);

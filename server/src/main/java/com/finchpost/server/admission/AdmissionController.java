@@ -6,8 +6,11 @@ import com.finchpost.protocol.write.WriteRequest;
 import com.finchpost.server.Metrics;
 import com.finchpost.server.ServerConfig;
 import com.finchpost.server.TrafficClass;
+import com.finchpost.transport.TokenBucket;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
+import com.google.common.cache.CacheLoader;
+import com.google.common.cache.LoadingCache;
 import com.google.common.math.IntMath;
 import java.net.InetAddress;
 import java.util.EnumMap;
@@ -37,11 +40,21 @@ public final class AdmissionController {
     /** Above the number of mirrors that an origin node serves. */
     private static final int MAX_KNOWN_CLIENT_COUNT = 16_384;
 
+    /** The handshakes that each TLS fingerprint gets from the share of known clients: a burst, and then per second. */
+    private static final int RESERVED_HANDSHAKE_BURST = 8;
+
+    private static final double RESERVED_HANDSHAKES_PER_SECOND = 0.5;
+    private static final int MAX_FINGERPRINT_COUNT = 256;
+
     private record ClassState(FairQuota requests, MemoryBudget.Pool memory, Map<Rejection, LongAdder> shedCounts) {}
 
     private final ClientKey clientKeys = new ClientKey();
     private final Cache<Integer, Boolean> knownClients =
             CacheBuilder.newBuilder().maximumSize(MAX_KNOWN_CLIENT_COUNT).build();
+    private final LoadingCache<Long, TokenBucket> reservedHandshakes = CacheBuilder.newBuilder()
+            .maximumSize(MAX_FINGERPRINT_COUNT)
+            .build(CacheLoader.from(
+                    () -> new TokenBucket(RESERVED_HANDSHAKE_BURST, RESERVED_HANDSHAKES_PER_SECOND, System::nanoTime)));
     private final Map<TrafficClass, ClassState> states = new EnumMap<>(TrafficClass.class);
     private final OverloadDetector overloadDetector = new OverloadDetector(System::nanoTime);
     private final FairQuota connections;
@@ -104,11 +117,19 @@ public final class AdmissionController {
     }
 
     /**
-     * Returns whether the client is probably a node, a writer or a scraper. Nothing else tells them from browsers before
-     * TLS. Anyone can become known, and gains one client's share of the classes for known clients.
+     * Returns whether the client is probably a node, a writer or a scraper. Anyone can become known, and gains one
+     * client's share of the classes for known clients.
      */
     public boolean isKnownClient(int clientKey) {
         return knownClients.getIfPresent(clientKey) != null;
+    }
+
+    /**
+     * Returns whether an unknown client's handshake counts as a known client's. A stampede of browsers uses up only their own
+     * few fingerprints' budgets, so a writer's or scraper's first connection does not compete with it.
+     */
+    public boolean tryAcquireReservedHandshake(long fingerprint) {
+        return reservedHandshakes.getUnchecked(fingerprint).tryAcquire(1);
     }
 
     /** Gives handshakes a larger share and a longer wait, on a node whose clients have no alternative. */

@@ -28,6 +28,14 @@ final class FairQueue {
      */
     private static final int TARGET_WAIT_DIVISOR = 5;
 
+    /**
+     * A client's recent requests, served or not, count as service until they decay. That tells flooding clients from others
+     * before any has been served. The count is bounded, so it shifts a flooding client's turn but not its long-term share.
+     */
+    private static final int MAX_DEMAND_COUNT = 4;
+
+    private static final double DEMAND_DECAY_NANOS = 2e9;
+
     private static final int KIND_COUNT = Kind.values().length;
 
     private enum Kind {
@@ -82,8 +90,21 @@ final class FairQueue {
         /** Of a client in a regular subqueue: the overhead since a job of this class was last started for it. */
         long overhead;
 
+        /** Of a client: its decaying request count, as of {@link #demandNanos}. */
+        double demandCount;
+
+        long demandNanos;
+
         Flow(ShareNode parent) {
             super(parent, 1);
+        }
+
+        void recordDemand(long requestCost, long nowNanos) {
+            double decay = demandCount == 0 ? 0 : Math.exp(Math.min(0, demandNanos - nowNanos) / DEMAND_DECAY_NANOS);
+            double count = Math.min(MAX_DEMAND_COUNT, demandCount * decay + 1);
+            addService((long) (count * requestCost) - (long) (demandCount * requestCost));
+            demandCount = count;
+            demandNanos = nowNanos;
         }
     }
 
@@ -125,6 +146,7 @@ final class FairQueue {
 
     private final long quantum;
     private final long maxCredit;
+    private final long typicalCost;
     private final ShareNode root;
 
     /** By class, then kind. */
@@ -132,8 +154,12 @@ final class FairQueue {
 
     private final SequencedMap<FlowKey, Flow> flows = new LinkedHashMap<>(16, 0.75f, /* accessOrder= */ true);
 
-    /** {@code maxCredit} is the burst that a class or client below its share gets ahead of those at their share. */
-    FairQueue(long quantum, long maxCredit) {
+    /**
+     * {@code maxCredit} is the burst that a class or client below its share gets ahead of those at their share, and {@code
+     * typicalCost} is that of a lookup.
+     */
+    FairQueue(long quantum, long maxCredit, long typicalCost) {
+        this.typicalCost = typicalCost;
         this.quantum = quantum;
         this.maxCredit = maxCredit;
         root = new ShareNode(maxCredit);
@@ -158,7 +184,10 @@ final class FairQueue {
     }
 
     Job addRequest(Ticket ticket, long cost, long nowNanos) {
-        return addJob(selectRequestKind(ticket), ticket, cost, nowNanos);
+        Kind kind = selectRequestKind(ticket);
+        getFlow(getSubqueue(ticket.serviceClass, kind).clients, ticket.clientKey)
+                .recordDemand(typicalCost, nowNanos);
+        return addJob(kind, ticket, cost, nowNanos);
     }
 
     /** The response precedes its connection's requests, because its work is done. */

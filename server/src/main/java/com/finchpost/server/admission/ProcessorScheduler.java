@@ -34,6 +34,9 @@ public final class ProcessorScheduler {
     /** The approximate cost of reading and refusing a request. */
     private static final long REFUSAL_NANOS = TimeUnit.MICROSECONDS.toNanos(10);
 
+    /** The approximate cost of a lookup on a node that is slow enough to be saturated. */
+    private static final long LOOKUP_NANOS = TimeUnit.MICROSECONDS.toNanos(200);
+
     private static final long MAX_OVERHEAD_NANOS = 1024 * REFUSAL_NANOS;
 
     private static final FastThreadLocal<ProcessorScheduler> CURRENT = new FastThreadLocal<>();
@@ -82,7 +85,7 @@ public final class ProcessorScheduler {
             return true;
         }
         if (queue == null) {
-            queue = new FairQueue(MIN_SLICE_NANOS, MIN_SLICE_NANOS);
+            queue = new FairQueue(MIN_SLICE_NANOS, MIN_SLICE_NANOS, LOOKUP_NANOS);
         }
         // The request may have been in its socket for the whole cycle.
         ticket.processorJob = queue.addRequest(ticket, 0, cycleStartNanos);

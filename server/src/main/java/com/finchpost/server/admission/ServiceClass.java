@@ -13,7 +13,7 @@ public enum ServiceClass {
     SYNC(Group.NODES, 8, 10_000),
     TIME(Group.NODES, 1, 500),
     FORWARDED(Group.NODES, 5, 500),
-    /** From an address that {@link AdmissionController#isKnownClient} accepts. */
+    /** See {@link AdmissionController#isKnownClient} and {@link AdmissionController#tryAcquireReservedHandshake}. */
     KNOWN_HANDSHAKE(Group.NODES, 2, 4000),
     CLIENT(Group.LOOKUPS, 24, 500),
     /** The weight is low, because a handshake costs about as much as the lookup of a client that is connected. */

@@ -256,7 +256,10 @@ public final class UplinkScheduler {
 
     private FairQueue getOrCreateQueue() {
         if (queue == null) {
-            queue = new FairQueue(quantumBytes, Math.max(quantumBytes * CREDIT_NANOS / TICK_NANOS, largeResponseBytes));
+            queue = new FairQueue(
+                    quantumBytes,
+                    Math.max(quantumBytes * CREDIT_NANOS / TICK_NANOS, largeResponseBytes),
+                    MAX_ESTIMATE_BYTES);
             lastBackloggedNanos = nanoTime.getAsLong();
         }
         return queue;

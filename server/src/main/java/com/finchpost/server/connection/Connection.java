@@ -5,6 +5,8 @@ import com.finchpost.server.admission.MemoryBudget;
 import com.finchpost.server.admission.ProcessorScheduler;
 import com.finchpost.server.admission.ServiceClass;
 import com.finchpost.server.admission.Ticket;
+import com.finchpost.server.tls.ClientHelloFingerprint;
+import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
@@ -12,6 +14,7 @@ import io.netty.util.concurrent.ScheduledFuture;
 import java.net.InetAddress;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
@@ -79,6 +82,7 @@ final class Connection {
     private boolean headIncomplete = true;
     private boolean draining;
     private boolean knownClient;
+    private boolean hasReservedHandshake;
     private boolean evictable = true;
 
     /** The pipeline, and each handler that outlives its exchange. All of them keep the decoder's state reachable. */
@@ -143,12 +147,26 @@ final class Connection {
             dispatcher.admission.addKnownClient(clientKey);
             knownClient = true;
         }
+        hasReservedHandshake = false;
         latestTicket = new Ticket(ServiceClass.of(trafficClass), clientKey, id, known);
         return latestTicket;
     }
 
-    boolean isKnownClient() {
-        return knownClient;
+    /** Returns the ticket of the handshake that starts with {@code input}. */
+    Ticket classifyHandshake(ByteBuf input) {
+        if (!knownClient) {
+            OptionalLong fingerprint = ClientHelloFingerprint.computeFingerprint(input);
+            if (fingerprint.isPresent() && dispatcher.admission.tryAcquireReservedHandshake(fingerprint.getAsLong())) {
+                latestTicket = new Ticket(ServiceClass.KNOWN_HANDSHAKE, peerKey, id, false);
+                hasReservedHandshake = true;
+            }
+        }
+        return latestTicket;
+    }
+
+    /** Returns false for a known client, and before the first request of a connection that may belong to one. */
+    boolean isSheddable() {
+        return !knownClient && !hasReservedHandshake;
     }
 
     boolean causesExcessOverhead(Ticket ticket) {

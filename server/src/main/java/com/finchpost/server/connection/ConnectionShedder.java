@@ -20,7 +20,7 @@ final class ConnectionShedder extends ChannelInboundHandlerAdapter {
         // A reverse proxy's connection also carries other clients, so Exchange drops single refusals instead.
         if (connection.isMemoryOverdrawn()
                 || (!connection.isReverseProxy && connection.causesExcessOverhead(connection.latestTicket))
-                || (!connection.isKnownClient() && connection.processor.isCycleTooLong())) {
+                || (connection.isSheddable() && connection.processor.isCycleTooLong())) {
             connection.shed();
             return true;
         }

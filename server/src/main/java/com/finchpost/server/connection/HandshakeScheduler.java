@@ -1,6 +1,7 @@
 package com.finchpost.server.connection;
 
 import com.finchpost.server.admission.Ticket;
+import io.netty.buffer.ByteBuf;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.util.ReferenceCountUtil;
@@ -14,12 +15,13 @@ import java.util.List;
 @SuppressWarnings("FutureReturnValueIgnored")
 final class HandshakeScheduler extends ChannelInboundHandlerAdapter {
     private final Connection connection;
-    private final Ticket ticket;
     private final int handshakeBytes;
     private final Runnable protocolInstaller;
 
     /** One read, unless the peer has closed the connection: Netty then reads the rest. */
     private final List<Object> heldInput = new ArrayList<>(1);
+
+    private Ticket ticket;
 
     /** {@code handshakeBytes} is 0 without TLS. {@code protocolInstaller} completes the pipeline. */
     HandshakeScheduler(Connection connection, int handshakeBytes, Runnable protocolInstaller) {
@@ -35,6 +37,7 @@ final class HandshakeScheduler extends ChannelInboundHandlerAdapter {
         if (heldInput.size() > 1) {
             return;
         }
+        ticket = connection.classifyHandshake((ByteBuf) message);
         if (connection.processor.submitWork(
                         ticket,
                         admitted -> {

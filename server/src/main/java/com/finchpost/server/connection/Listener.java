@@ -36,10 +36,10 @@ public final class Listener {
     private static final AttributeKey<Connection> CONNECTION = AttributeKey.valueOf(Connection.class.getName());
 
     /**
-     * Short, and emptied in each iteration: an overloaded loop would otherwise accept only connections whose clients
-     * have timed out. The kernel drops the excess at no cost to the loop.
+     * Emptied in each iteration, so that an overloaded loop accepts no connection whose client has timed out. The kernel
+     * drops the excess, an operator's too, and each such client waits for 1 s. So this holds the arrivals of a long iteration.
      */
-    private static final int BACKLOG = 128;
+    private static final int BACKLOG = 1024;
 
     private static final int MIN_WAITING_SOCKETS = 32;
     private static final int MAX_WAITING_SOCKETS = 2048;

@@ -267,6 +267,20 @@ class UplinkSchedulerTest {
     }
 
     @Test
+    void clientsBelowTheirShareAreServedInTheFirstSecondsOfAFlood() {
+        int offeredCount = 0;
+        int timelyCount = 0;
+        // Each pause ends the overload, so each round is a new flood.
+        for (int round = 0; round < 10; round++) {
+            Source clients = new Source(TrafficClass.CLIENT, 1000, 100, 22, 10_000);
+            simulation.runTraffic(5, round, new Source(TrafficClass.CLIENT, 0, 1000, 5000, 10_000), clients);
+            offeredCount += (int) clients.offeredCount;
+            timelyCount += (int) clients.timelyCount;
+        }
+        assertThat((double) timelyCount / offeredCount).isGreaterThan(0.9);
+    }
+
+    @Test
     void addressesGetTheirMaxMinShares() {
         Source light = new Source(TrafficClass.CLIENT, 0, 100, 100, 10_000);
         Source heavy = new Source(TrafficClass.CLIENT, 100, 50, 1000, 10_000);
@@ -312,7 +326,7 @@ class UplinkSchedulerTest {
 
     @Test
     void queueTracksABoundedNumberOfClients() {
-        FairQueue queue = new FairQueue(1, 1);
+        FairQueue queue = new FairQueue(1, 1, 1);
         for (int clientKey = 0; clientKey < 3 * FairQueue.MAX_TRACKED_COUNT; clientKey++) {
             queue.addRequest(new Ticket(ServiceClass.CLIENT, clientKey, clientKey, false), 1, 0);
             assertThat(queue.takeTurn().startedJob()).isNotNull();

@@ -83,8 +83,12 @@ final class UplinkSimulation {
 
     /** Offers the traffic for {@link #SECONDS}, and then runs until every request has its decision. */
     void runTraffic(Source... sources) {
-        SplittableRandom random = new SplittableRandom(1);
-        endNanos = nowNanos + TimeUnit.SECONDS.toNanos(SECONDS);
+        runTraffic(SECONDS, 1, sources);
+    }
+
+    void runTraffic(int seconds, long seed, Source... sources) {
+        SplittableRandom random = new SplittableRandom(seed);
+        endNanos = nowNanos + TimeUnit.SECONDS.toNanos(seconds);
         while (nowNanos < endNanos) {
             advanceClock(nowNanos + 1_000_000_000 / STEPS_PER_SECOND);
             for (Source source : sources) {

@@ -11,6 +11,7 @@ import com.finchpost.server.NodeRuntime;
 import com.finchpost.server.Response;
 import com.finchpost.server.ServerConfig;
 import com.finchpost.server.TrafficClass;
+import com.finchpost.transport.ClientTls;
 import com.finchpost.transport.EventLoops;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -71,7 +72,7 @@ class ClosedLoopLoadTest {
                             TrafficClass.OPERATIONS,
                             _ -> responses.apply(nextIndex.getAndIncrement()).toFuture());
             server.start();
-            return new ClosedLoopLoad(runtime.getEventLoops(), runtime.getClientTls(null))
+            return new ClosedLoopLoad(runtime.getEventLoops(), ClientTls.create(null))
                     .runLoad(
                             new MeasuredServer("test", ProcessHandle.current(), server.getLocalUrl() + "/?q="),
                             index -> Workload.getReferenceQuery(DATASET, index),

@@ -30,7 +30,7 @@ public final class ClusterProbe implements AutoCloseable {
     public ClusterProbe(ClientConfig config) {
         transport = new NettyTransport(
                 eventLoops,
-                ClientTls.create(config.caCertificate()),
+                ClientTls.create(config.caCertificate(), ClientTls.Role.OPERATOR),
                 AddressPolicy.ALLOW_PRIVATE,
                 ChannelCustomizer.NONE);
     }
