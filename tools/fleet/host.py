@@ -1,5 +1,6 @@
-"""The commands that run on each host. They need root, for the kernel settings."""
+"""The commands that run on each host."""
 
+import gzip
 import os
 import shutil
 import signal
@@ -7,222 +8,159 @@ import socket
 import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 from urllib.parse import urlsplit
 
-from bundle import list_intervals, read_json, write_json
-from sampler import NodeProbe, find_interface, record_samples, sleep_until
+from bundle import Bundle, Json, read_json, run_command, write_json
+from clients import ClientCommands, list_data_options
+from kernel import configure_kernel, find_interface
+from sampler import NodeProbe, read_host_counters, record_samples, sleep_until, subtract_counters
+from waits import REGIONAL_ROUND_TRIP_MILLIS
 
-REFERENCE_RECORD_COUNT = 60_000_000
-
-
-def run_command(*arguments, **options):
-    return subprocess.run([str(argument) for argument in arguments], check=True, **options)
-
-
-def copy_network(source_directory, target_directory):
-    """Links RocksDB's immutable files instead of copying them, because an origin node's store fills most of its disk."""
-
-    def copy_file(source, target):
-        (os.link if source.endswith((".sst", ".blob")) else shutil.copy2)(source, target)
-
-    shutil.rmtree(target_directory, ignore_errors=True)
-    shutil.copytree(source_directory, target_directory, copy_function=copy_file)
+SAVED_LOG_BYTES = 60_000
 
 
 class Host:
-    def __init__(self, bundle, index, role, data_directory, output_directory):
+    def __init__(self, bundle: Bundle, index: int, role: str, data_directory: Path, output_directory: Path) -> None:
         self.bundle = bundle
         self.plan = bundle.read_plan()
         hosts = bundle.read_hosts()
         if index not in range(len(hosts)) or hosts[index]["role"] != role:
             raise ValueError(f"hosts.json has no host with index {index} and role '{role}'")
-        self.spec = hosts[index] | {"index": index}
+        self.spec: Json = hosts[index] | {"index": index}
+        self.all_ids = self.spec["node_ids"] + self.spec["offline_ids"]
         self.network_directory = data_directory / "network"
-        self.snapshot_directory = data_directory / "snapshot"
         self.output_directory = output_directory
+        peer = next(node for node in self.plan["nodes"] if node["id"] not in self.all_ids)
+        self.interface = find_interface(socket.gethostbyname(urlsplit(peer["url"]).hostname))
+        if not self.network_directory.exists():
+            data_directory.mkdir(parents=True, exist_ok=True)
+            run_command("tar", "-xf", bundle.directory / "setup/network.tar.gz", "-C", data_directory)
 
-    def import_records(self):
+    def import_records(self, release: str) -> None:
         """Import the generated records, on the host of the first origin node."""
-        finchpost = self.bundle.install_release(self.plan["seed_release"]) / "finchpost"
+        finchpost = self.bundle.install_release(release)
         if "origin-0" in self.spec["node_ids"]:
-            self.extract_network()
             config_file = self.network_directory / "origin-0/origin.json"
-            with subprocess.Popen([finchpost, "generate", *self.list_data_options()], stdout=subprocess.PIPE) as source:
+            with subprocess.Popen(
+                [str(finchpost), "generate", *list_data_options(self.plan)], stdout=subprocess.PIPE
+            ) as source:
                 run_command(finchpost, "origin", "import", "--config", config_file, "-", stdin=source.stdout)
             if source.returncode:
                 raise subprocess.CalledProcessError(source.returncode, source.args)
 
-    def seed_nodes(self, uncapped):
-        """Start this host's nodes, and wait until they have their data."""
-        self.extract_network()
-        self.configure_host(self.plan["seed_release"], uncapped)
-        self.start_nodes(self.plan["seed_release"], "--wait")
+    def start_release(self, release: str, uncapped: bool) -> None:
+        """Start or restart this host's nodes, wait until they have their data, and record what that took."""
+        finchpost = self.bundle.install_release(release)
+        if self.all_ids:
+            run_command(finchpost, "cluster", "kill", "--directory", self.network_directory, *self.all_ids)
+        configure_kernel(self.interface, finchpost.with_name("tune-tcp") if self.all_ids else None)
+        self.configure_nodes(uncapped)
+        # A power loss must not empty the configuration files.
+        run_command("sync", "--file-system", self.network_directory)
+        result = self.start_nodes(finchpost, self.all_ids)
+        result_file = self.output_directory / "start.json"
+        if not result_file.exists():
+            write_json(result_file, result)
+        print(f"ready after {max(result['ready_seconds'].values(), default=0):.0f} s")
 
-    def save_snapshot(self):
-        """Stop this host's nodes, and keep their data as the initial state of every later run."""
-        self.stop_nodes()
-        copy_network(self.network_directory, self.snapshot_directory)
-
-    def restart_nodes(self):
+    def restart_nodes(self) -> None:
         """Start this host's nodes again after a power loss."""
-        self.start_nodes(self.bundle.read_run()["release"])
+        run = self.bundle.read_run()
+        result = self.start_nodes(self.bundle.install_release(run["release"]), self.all_ids)
+        write_json(self.output_directory / run["name"] / f"start-{int(time.time()) - run['start_at']}.json", result)
 
-    def execute_run(self):
-        """Do this host's part of the scheduled run. Without a snapshot, the seeded nodes serve a single run."""
+    def execute_run(self) -> None:
+        """Do this host's part of the scheduled run."""
         run = self.bundle.read_run()
         if (delay := time.time() - run["start_at"]) > self.plan["warmup_seconds"]:
             raise ValueError(f"run '{run['name']}' started {delay:.0f} s ago; expected the run/ of a new 'schedule'")
-        if self.snapshot_directory.exists():
-            self.stop_nodes()
-            copy_network(self.snapshot_directory, self.network_directory)
-            self.configure_host(run["release"])
-            self.start_nodes(run["release"])
-        elif run["release"] != self.plan["seed_release"] or (self.network_directory / "needs-snapshot").exists():
-            raise ValueError(f"{self.snapshot_directory} does not exist; expected 'save' after 'seed'")
-        (self.network_directory / "needs-snapshot").touch()
         directory = self.output_directory / run["name"]
         directory.mkdir(parents=True)
         write_json(directory / "host.json", self.spec)
         if self.spec["role"] == "writer":
             write_json(directory / "run.json", run)
-        probes = [
-            NodeProbe(node, self.network_directory) for node in self.plan["nodes"] if node["id"] in self.spec["node_ids"]
-        ]
-        commands = self.list_client_commands(run, directory)
-        with ThreadPoolExecutor(len(commands) + 2) as executor:
+            # Checking an answer needs every edit since the import.
+            for path in list(self.output_directory.glob("*/write-*.gz")):
+                shutil.copy(path, directory)
+        nodes = [node for node in self.plan["nodes"] if node["id"] in self.spec["node_ids"]]
+        probes = [NodeProbe(node, self.network_directory) for node in nodes]
+        commands = ClientCommands(self.bundle, run, self.network_directory, directory).list_commands(self.spec)
+        with ThreadPoolExecutor(len(commands) + 3) as executor:
             tasks = [executor.submit(run_command, *command) for command in commands]
-            tasks.append(executor.submit(record_samples, run, self.find_interface(), probes, directory))
+            tasks.append(executor.submit(record_samples, run, self.interface, probes, directory))
+            tasks.append(executor.submit(self.crash_nodes, run, directory))
             if self.spec["role"] == "origin":
                 tasks.append(executor.submit(pause_leader, run, probes[0]))
-        for probe in probes:
-            (directory / f"{probe.node_id}.log").write_bytes((probe.directory / "process.log").read_bytes()[-12_000:])
+        for node_id in self.spec["node_ids"]:
+            log = (self.network_directory / node_id / "process.log").read_bytes()[-SAVED_LOG_BYTES:]
+            (directory / f"{node_id}.log.gz").write_bytes(gzip.compress(log))
         for task in tasks:
             task.result()
 
-    def extract_network(self):
-        if not self.network_directory.exists():
-            self.network_directory.parent.mkdir(parents=True, exist_ok=True)
-            run_command("tar", "-xf", self.bundle.directory / "setup/network.tar.gz", "-C", self.network_directory.parent)
+    def crash_nodes(self, run: Json, directory: Path) -> None:
+        """Kills the nodes in each phase whose `crash` names this role. Every second mirror returns wiped."""
+        finchpost, node_ids = self.bundle.install_release(run["release"]), self.spec["node_ids"]
+        for phase in run["phases"]:
+            if self.spec["role"] in phase["crash"]:
+                # By then the caller has isolated the host, so no peer sees the connections close.
+                sleep_until(run["start_at"] + (phase["start"] + phase["end"]) / 2)
+                run_command(finchpost, "cluster", "kill", "--directory", self.network_directory, *node_ids)
+                sleep_until(run["start_at"] + phase["end"])
+                wiped_ids = node_ids[self.spec["index"] % 2 :: 2] if self.spec["role"].startswith("mirrors") else []
+                result = self.start_nodes(finchpost, node_ids, wiped_ids)
+                write_json(directory / f"start-{phase['end']}.json", result)
 
-    def find_interface(self):
-        local_ids = self.spec["node_ids"] + self.spec["offline_ids"]
-        peer = next(node for node in self.plan["nodes"] if node["id"] not in local_ids)
-        return find_interface(socket.gethostbyname(urlsplit(peer["url"]).hostname))
-
-    def configure_host(self, release, uncapped=False):
-        self.configure_kernel(self.bundle.install_release(release) / "tune-tcp")
-        scale = self.plan["record_count"] / REFERENCE_RECORD_COUNT
-        sizes = self.plan["scaled_mirror_settings"].get(release, {})
-        for node_id in self.spec["node_ids"]:
-            config_file = self.network_directory / node_id / "mirror.json"
-            if config_file.exists():
-                config = read_json(config_file) | {name: int(size * scale) for name, size in sizes.items()}
-                config["server"]["uplink_mbps"] = None if uncapped else self.plan["uplink_mbps"]
+    def configure_nodes(self, uncapped: bool) -> None:
+        for node in self.plan["nodes"]:
+            if node["id"] in self.spec["node_ids"]:
+                file_name = "origin.json" if node["role"] == "origin" else "mirror.json"
+                config_file = self.network_directory / node["id"] / file_name
+                config = read_json(config_file)
+                config["server"]["uplink_mbps"] = None if uncapped else self.plan["uplink_mbps"][node["role"]]
                 write_json(config_file, config)
-        if uncapped:
-            (self.network_directory / "needs-snapshot").touch()
-        # A power loss must not empty the configuration files.
-        run_command("sync", "--file-system", self.network_directory)
+        topology_file = self.network_directory / "cluster.json"
+        topology = read_json(topology_file)
+        # The network delays no packet inside a host, so the nodes do that, as they would for their own region.
+        topology["round_trips"] = {"regional_millis": REGIONAL_ROUND_TRIP_MILLIS, "remote_millis": 0}
+        for node in topology["nodes"]:
+            node["region"] = "this-host" if node["id"] in self.all_ids else "other-host"
+        if self.spec["role"].startswith("shield"):
+            # A test cluster's shield otherwise has a small mirror's limits.
+            topology["mirror_jvm_options"] = [
+                f"-XX:ActiveProcessorCount={os.cpu_count()}",
+                "-Xms1g",
+                "-Xmn512m",
+                "-Xmx4g",
+            ]
+        write_json(topology_file, topology)
 
-    def configure_kernel(self, tune_command):
-        """Sets the reference network's defaults, and on a node's host whatever the release's `tune_command` adds."""
-        run_command(
-            "sysctl",
-            "--quiet",
-            "net.ipv4.tcp_congestion_control=cubic",
-            "net.ipv4.tcp_slow_start_after_idle=1",
-            # Simulated clients share an address, but must not inherit each other's congestion state.
-            "net.ipv4.tcp_no_metrics_save=1",
-            "net.ipv4.ip_local_reserved_ports=10000-10099",
-        )
-        window = "0"
-        if self.spec["node_ids"] and tune_command.exists():
-            run_command(tune_command, stdout=subprocess.DEVNULL)
-            default_route = subprocess.check_output(["ip", "route", "show", "default"], text=True).split()
-            window = default_route[default_route.index("initcwnd") + 1]
-        # The release tunes only default routes, and a test fleet usually shares a subnet.
-        selector = ["dev", self.find_interface(), "proto", "kernel"]
-        for route in subprocess.check_output(["ip", "route", "show", *selector], text=True).splitlines():
-            run_command("ip", "route", "change", *route.split(" initcwnd")[0].split(), *selector, "initcwnd", window)
+    def start_nodes(self, finchpost: Path, node_ids: list[str], wiped_ids: list[str] | None = None) -> Json:
+        """Pins each running mirror to a core of its own. Returns when each was ready, and the counters' growth."""
+        started_at, initial_counters = time.time(), read_host_counters(self.interface)
+        running_ids = self.spec["node_ids"]
 
-    def start_nodes(self, release, *options):
-        """Pins each running mirror to a core of its own, from the last one down."""
-        finchpost = self.bundle.install_release(release) / "finchpost"
-        start = [finchpost, "cluster", "start", "--directory", self.network_directory]
-        commands = [[*start, node_id] for node_id in self.spec["offline_ids"]]
-        for index, node_id in enumerate(self.spec["node_ids"]):
-            affinity = [] if self.spec["role"] == "origin" else ["taskset", "--cpu-list", os.cpu_count() - 1 - index]
-            commands.append([*affinity, *start, *options, node_id])
-        with ThreadPoolExecutor(len(commands) + 1) as executor:
-            list(executor.map(lambda command: run_command(*command), commands))
-
-    def stop_nodes(self):
-        if node_ids := self.spec["node_ids"] + self.spec["offline_ids"]:
-            finchpost = self.bundle.install_release(self.plan["seed_release"]) / "finchpost"
-            run_command(finchpost, "cluster", "kill", "--directory", self.network_directory, *node_ids)
-        if self.spec["role"] == "origin":
-            # The restart marker would vouch for a disk that is about to be replaced by an older copy.
-            config = read_json(self.network_directory / node_ids[0] / "origin.json")
-            shutil.rmtree(config["cluster"]["runtime_directory"], ignore_errors=True)
-
-    def list_data_options(self):
-        return [f"--records={self.plan['record_count']}", f"--seed={self.plan['seed']}"]
-
-    def list_client_commands(self, run, directory):
-        finchpost = self.bundle.install_release(run["release"]) / "finchpost"
-        browser_directory = self.bundle.directory / "setup/browser"
-        match self.spec["role"]:
-            case "load":
-                return [[finchpost, *self.list_reader_arguments(run, directory)]]
-            case "writer":
-                return [[finchpost, *arguments] for arguments in self.list_writer_arguments(run, directory)]
-            case "browser" if (browser_directory / run["release"]).exists():
-                command = ["node", browser_directory / "client.mjs", self.network_directory]
-                command += [browser_directory / run["release"], browser_directory / "companies.json"]
-                command += [directory / "browser.jsonl", run["start_at"], run["start_at"] + run["total_seconds"]]
-                return [command] * self.plan["browsers_per_region"]
-        return []
-
-    def list_reader_arguments(self, run, directory):
-        plan, warmup_seconds = self.plan, self.plan["warmup_seconds"]
-        region_index = int(self.spec["region"].removeprefix("region-"))
-        rate = plan["lookups_per_second"] / plan["region_count"] / plan["load_hosts_per_region"][region_index]
-        stages = [
-            f"--stage={max(0, start - warmup_seconds)}:{rate * (factor if region_index == 0 else 1)}:{hot_share}"
-            for start, end, (factor, hot_share) in list_intervals(run, ["first_region_load", "hot_share"])
-            if end > warmup_seconds
-        ]
-        edit_count = sum((end - start) * rates[0] for start, end, rates in list_intervals(run, ["edits_per_second"]))
-        return (
-            ["load", "read", f"--config={self.network_directory}/client.json", *self.list_data_options(), *stages]
-            + [f"--start-at={run['start_at']}", f"--warmup={warmup_seconds}"]
-            + [f"--duration={run['total_seconds'] - warmup_seconds}", f"--edit-limit={edit_count}"]
-            + [f"--rate={rate}", f"--clients={round(rate)}", f"--output={directory}/read.gz"]
-            + [f"--trace={directory}/trace.gz", f"--trace-share={plan['trace_share']}"]
-        )
-
-    def list_writer_arguments(self, run, directory):
-        """Returns one writer per interval with a constant edit rate, and the history recorder."""
-        admin_file = self.network_directory / "admin.json"
-        commands, edit_count = [], 0
-        for start, end, (rate,) in list_intervals(run, ["edits_per_second"]):
-            # A writer has the same rate in its warm-up, but only there may it start late.
-            commands.append(
-                ["load", "write", f"--config={admin_file}", *self.list_data_options(), f"--rate={rate}"]
-                + [f"--start-at={run['start_at'] + start}", f"--warmup={end - start - 1}", "--duration=1"]
-                + [f"--first-edit={edit_count}", f"--output={directory}/write-{start}.gz"]
+        def start_node(node_id: str) -> float:
+            is_pinned = self.spec["role"].startswith("mirrors") and node_id in running_ids
+            run_command(
+                *(["taskset", "--cpu-list", running_ids.index(node_id)] if is_pinned else []),
+                *[finchpost, "cluster", "start", "--directory", self.network_directory, node_id],
+                *(["--wait"] if node_id in running_ids else []),
+                *(["--wipe"] if node_id in (wiped_ids or []) else []),
             )
-            edit_count += (end - start) * rate
-        if self.plan["record_history"]:
-            commands.append(
-                ["chaos", "record", f"--config={self.network_directory}/client.json", f"--admin={admin_file}"]
-                + [f"--duration={run['start_at'] + run['total_seconds'] - int(time.time())}"]
-                + [f"--output={directory}/history.jsonl.gz"]
-            )
-        return commands
+            return time.time() - started_at
+
+        with ThreadPoolExecutor(len(node_ids) + 1) as executor:
+            durations = dict(zip(node_ids, executor.map(start_node, node_ids), strict=True))
+        return self.spec | {
+            "started_at": started_at,
+            "ready_seconds": {node_id: seconds for node_id, seconds in durations.items() if node_id in running_ids},
+            "wiped_ids": wiped_ids or [],
+            "counters": subtract_counters(read_host_counters(self.interface), initial_counters),
+        }
 
 
-def pause_leader(run, probe):
+def pause_leader(run: Json, probe: NodeProbe) -> None:
     """Suspends this origin node during each phase with `pause_leader` at whose start it leads."""
     for phase in run["phases"]:
         if phase["pause_leader"]:

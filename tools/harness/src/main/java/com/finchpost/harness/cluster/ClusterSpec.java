@@ -43,6 +43,7 @@ public final class ClusterSpec {
     List<String> mirrorJvmOptions = List.of();
     List<String> originHosts = List.of();
     List<String> mirrorHosts = List.of();
+    List<String> shieldHosts = List.of();
     Consumer<MirrorConfig.Builder> mirrorCustomizer = _ -> {};
 
     RecordSource records = InputStream::nullInputStream;
@@ -231,6 +232,12 @@ public final class ClusterSpec {
                 forOrigins.isEmpty() == forMirrors.isEmpty(), "origin hosts and mirror hosts must be given together");
         originHosts = forOrigins;
         mirrorHosts = forMirrors;
+        return this;
+    }
+
+    /** Gives the shields these hosts in turn. Without any, they share the mirrors'. */
+    public ClusterSpec shieldHosts(List<String> hosts) {
+        shieldHosts = hosts;
         return this;
     }
 

@@ -64,13 +64,11 @@ final class TopologyPlanner {
         }
         for (int index = 0; index < spec.shieldCount; index++) {
             String id = "shield-" + index;
+            String host = spec.shieldHosts.isEmpty()
+                    ? getMirrorHost(index)
+                    : spec.shieldHosts.get(index % spec.shieldHosts.size());
             nodes.add(new ClusterNode(
-                    id,
-                    ClusterNode.Role.SHIELD,
-                    getRegion(index),
-                    allocateUrl(getMirrorHost(index)),
-                    Behavior.HONEST,
-                    id));
+                    id, ClusterNode.Role.SHIELD, getRegion(index), allocateUrl(host), Behavior.HONEST, id));
         }
         return new ClusterTopology(
                 ClusterTopology.FORMAT,

@@ -9,9 +9,14 @@ import com.finchpost.client.selection.AttemptListener;
 import com.finchpost.protocol.codec.Json;
 import com.finchpost.protocol.directory.NodeAddress;
 import com.finchpost.transport.ChannelCustomizer;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.handler.ssl.SslHandler;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.PrintWriter;
+import java.net.InetSocketAddress;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -28,12 +33,12 @@ import org.jspecify.annotations.Nullable;
 
 /** Writes one gzipped JSON line per lookup of a random share of the clients, from which a wait's cause can be derived. */
 public final class TracingClientFactory implements ObservableClientFactory, Closeable {
-    /** An attempt or connection of the client while the lookup was pending. {@code address} is {@code host:port}. */
+    /** An attempt or connection of the client while the lookup was pending. {@code address} is {@code host:port}. {@code detail} is the cause of a failure, or the response time of an accepted attempt in ms. */
     record Event(
             long offsetMillis,
             String type,
             String address,
-            @Nullable String reason) {}
+            @Nullable String detail) {}
 
     /**
      * One line of the file. Concurrent lookups of one client have each other's events too.
@@ -75,12 +80,8 @@ public final class TracingClientFactory implements ObservableClientFactory, Clos
             return clients.createClient(clientIndex, recorder, listener, observer);
         }
         ClientTracer tracer = new ClientTracer(clientIndex, listener);
-        SimulatedClient client = clients.createClient(
-                clientIndex,
-                recorder,
-                tracer,
-                observer.andThen((_, address) ->
-                        tracer.addEvent("connect", address.getHostString() + ":" + address.getPort(), null)));
+        SimulatedClient client =
+                clients.createClient(clientIndex, recorder, tracer, observer.andThen(tracer::observeConnection));
         return client.withLookup(company -> tracer.traceLookup(client, company));
     }
 
@@ -138,19 +139,42 @@ public final class TracingClientFactory implements ObservableClientFactory, Clos
         @Override
         public void onAttemptAccepted(Purpose purpose, NodeAddress node, Duration responseTime) {
             delegate.onAttemptAccepted(purpose, node, responseTime);
-            addAttemptEvent(purpose, "accepted", node, null);
+            addAttemptEvent(purpose, "accepted", node, Long.toString(responseTime.toMillis()));
         }
 
-        private void addAttemptEvent(Purpose purpose, String outcome, NodeAddress node, @Nullable String reason) {
+        /** Adds an event at the start of the connection, and at the end of its TCP and TLS handshakes. */
+        void observeConnection(Channel channel, InetSocketAddress remoteAddress) {
+            String address = remoteAddress.getHostString() + ":" + remoteAddress.getPort();
+            addEvent("connect", address, null);
+            channel.pipeline().addLast(new ChannelInboundHandlerAdapter() {
+                @Override
+                public void channelActive(ChannelHandlerContext context) {
+                    addEvent("connected", address, null);
+                    context.fireChannelActive();
+                }
+
+                @Override
+                public void channelRead(ChannelHandlerContext context, Object message) {
+                    SslHandler tls = context.pipeline().get(SslHandler.class);
+                    if (tls != null) {
+                        var _ = tls.handshakeFuture().addListener(_ -> addEvent("secured", address, null));
+                    }
+                    context.pipeline().remove(this);
+                    context.fireChannelRead(message);
+                }
+            });
+        }
+
+        private void addAttemptEvent(Purpose purpose, String outcome, NodeAddress node, @Nullable String detail) {
             addEvent(
                     purpose.name().toLowerCase(Locale.ROOT) + "_" + outcome,
                     URI.create(node.url()).getAuthority(),
-                    reason);
+                    detail);
         }
 
-        private void addEvent(String type, String address, @Nullable String reason) {
+        private void addEvent(String type, String address, @Nullable String detail) {
             pendingLookups.forEach(
-                    lookup -> lookup.events().add(new Event(lookup.measureElapsedMillis(), type, address, reason)));
+                    lookup -> lookup.events().add(new Event(lookup.measureElapsedMillis(), type, address, detail)));
         }
     }
 }

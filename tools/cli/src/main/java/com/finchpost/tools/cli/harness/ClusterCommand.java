@@ -53,7 +53,7 @@ public final class ClusterCommand extends PrintingCommand {
                 directory.path);
         LocalCluster cluster = exists
                 ? directory.openCluster()
-                : options.createCluster(directory.path, List.of(), List.of(), getOutput());
+                : options.createCluster(directory.path, List.of(), List.of(), List.of(), getOutput());
         options.checkArchive(cluster);
         Thread shutdownHook = ShutdownHooks.closeOnExit(cluster);
         cluster.startAll();
@@ -88,10 +88,18 @@ public final class ClusterCommand extends PrintingCommand {
                             split = ",",
                             paramLabel = "HOST",
                             description = "Split into the regions in order.")
-                    List<String> mirrorHosts)
+                    List<String> mirrorHosts,
+            @Option(
+                            names = "--shield-hosts",
+                            split = ",",
+                            paramLabel = "HOST",
+                            description = "Default: those of the mirrors.")
+                    @Nullable
+                    List<String> shieldHosts)
             throws IOException {
         checkArgument(!options.hasImport(), "omit --import, and run 'origin import' on the first origin host");
-        options.createCluster(directory.path, originHosts, mirrorHosts, getOutput());
+        options.createCluster(
+                directory.path, originHosts, mirrorHosts, requireNonNullElse(shieldHosts, List.of()), getOutput());
     }
 
     @Command(name = "status", description = "Show each node's process, behaviour and version.")

@@ -116,7 +116,12 @@ final class ClusterOptions {
         return recordsFile != null;
     }
 
-    LocalCluster createCluster(Path directory, List<String> originHosts, List<String> mirrorHosts, PrintWriter output)
+    LocalCluster createCluster(
+            Path directory,
+            List<String> originHosts,
+            List<String> mirrorHosts,
+            List<String> shieldHosts,
+            PrintWriter output)
             throws IOException {
         ClusterSpec spec = new ClusterSpec()
                 .origins(originCount)
@@ -134,7 +139,8 @@ final class ClusterOptions {
                 .http3(http3)
                 .seed(seed)
                 .archive(archiveDirectory)
-                .hosts(originHosts, mirrorHosts);
+                .hosts(originHosts, mirrorHosts)
+                .shieldHosts(shieldHosts);
         if (EmulatedNetwork.isActive()) {
             spec.emulatedNetwork();
         }

@@ -5,6 +5,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 import com.finchpost.client.NetworkProfile;
 import com.finchpost.files.JsonFiles;
 import com.finchpost.harness.load.ClientAddresses;
+import com.finchpost.harness.load.ClientLocations;
 import com.finchpost.harness.load.ClientProfile;
 import com.finchpost.harness.load.FilteringClientFactory;
 import com.finchpost.harness.load.ReadLoad;
@@ -13,6 +14,7 @@ import com.finchpost.harness.load.SimulatedClient;
 import com.finchpost.harness.load.TracingClientFactory;
 import com.finchpost.harness.load.VerifyingClientFactory;
 import com.finchpost.protocol.config.ClientConfig;
+import com.finchpost.protocol.directory.NodeAddress;
 import com.finchpost.transport.EventLoops;
 import com.google.common.base.Splitter;
 import java.io.IOException;
@@ -61,6 +63,13 @@ final class LoadReadCommand implements Callable<Integer> {
     @Option(names = "--region", description = "Tell new clients their region. By default they find it by racing.")
     private @Nullable String region;
 
+    @Option(
+            names = "--client-region",
+            paramLabel = "INDEX",
+            description =
+                    "Give the clients the time zone of this region of a test cluster, and a tenth of them another.")
+    private @Nullable Integer clientRegionIndex;
+
     @Option(names = "--cold-share", description = "Share of lookups that start without a connection.")
     private double coldShare = ReadTraffic.REFERENCE_COLD_SHARE;
 
@@ -107,12 +116,28 @@ final class LoadReadCommand implements Callable<Integer> {
         checkArgument(rating == null || traceFile == null, "--trace records only lookups without --rating");
         var addresses =
                 sourcePrefixes.isEmpty() ? ClientAddresses.ofNetwork(config) : new ClientAddresses(sourcePrefixes);
+        int regionCount = (int)
+                config.mirrors().stream().map(NodeAddress::region).distinct().count();
+        checkArgument(
+                clientRegionIndex == null || (clientRegionIndex >= 0 && clientRegionIndex < regionCount),
+                "--client-region is %s; expected 0 to %s",
+                clientRegionIndex,
+                regionCount - 1);
         var dataset = options.createDataset();
         var schedule = options.createSchedule();
         try (OutputStream output = options.openOutput();
                 EventLoops eventLoops = EventLoops.create()) {
-            var clients =
-                    new VerifyingClientFactory(network, eventLoops, addresses::bindNextAddress, (_, _) -> {}, profile);
+            var clients = new VerifyingClientFactory(
+                    network,
+                    eventLoops,
+                    addresses::bindNextAddress,
+                    (builder, clientIndex) -> {
+                        if (clientRegionIndex != null) {
+                            builder.timeZone(ClientLocations.getTimeZone(
+                                    clientIndex * regionCount + clientRegionIndex, regionCount));
+                        }
+                    },
+                    profile);
             try (var tracer = traceFile == null ? null : new TracingClientFactory(clients, traceShare, traceFile)) {
                 SimulatedClient.Factory untraced =
                         rating == null ? clients : new FilteringClientFactory(clients, rating);
