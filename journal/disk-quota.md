@@ -87,7 +87,8 @@ did not know the size of a shard that it lacked. Six bugs came from that, and tw
 | **Report usable bytes; drop as a last resort, until the origin answers or the report rises** | Chosen |
 
 The report is the quota of an ordinary statement, so origins of 0.6.0 act on it. The mirror no longer remembers the sizes and hashes of dropped shards, or downloads one to measure it.
-A purge now postpones a drop for as long as each one leaves fewer buckets to repair.
+A purge now postpones a drop for as long as each one leaves fewer buckets to repair, or the shards are unchanged. The first version lacked the second
+condition, so the repair of one large bucket counted as no progress.
 
 **Costs.** The origin cannot know which shard the mirror dropped, and may remove another, which the mirror then exchanges by a download. After a drop it refills the quota to 60%, not to the earlier level.
 The evidence is `QuotaPolicyTest`, with a model of the origin, and `VolunteerTest`; no mirror was run near its quota under load.

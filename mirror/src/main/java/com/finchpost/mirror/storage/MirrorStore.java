@@ -30,6 +30,7 @@ import com.finchpost.store.StoreSnapshot;
 import com.finchpost.store.TopTree;
 import com.finchpost.transport.HttpTransport;
 import com.google.common.base.Ticker;
+import com.google.common.collect.Maps;
 import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
@@ -282,6 +283,15 @@ public final class MirrorStore implements AutoCloseable {
     /** Returns {@link DiskMonitor#pollRequiredQuotaBytes}. */
     long pollRequiredQuotaBytes() {
         return diskMonitor.pollRequiredQuotaBytes();
+    }
+
+    /** Returns the hash of each of {@code shards} in the latest version, or no hash before the first version. */
+    Map<Integer, Hash> getShardHashes(int shardCount, Set<Integer> shards) {
+        PublishedVersion latest = replica.getLatest();
+        int depth = Integer.numberOfTrailingZeros(shardCount);
+        return latest == null
+                ? Map.of()
+                : Maps.toMap(shards, shard -> latest.topTree().getNodeHash(depth, shard));
     }
 
     /** Estimates the disk bytes of one shard, or returns 0 before the store is open. */

@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.HOURS;
 import static java.util.concurrent.TimeUnit.MINUTES;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import com.finchpost.protocol.codec.Hash;
 import com.finchpost.protocol.tree.ShardSet;
 import com.google.common.collect.ImmutableSortedMap;
 import com.google.common.collect.Maps;
@@ -14,6 +15,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The watermarks of a disk quota. The origin alone assigns shards, for the {@link #getUsableBytes usable bytes} that the
@@ -49,6 +51,7 @@ final class QuotaPolicy {
      * One measurement of the data directory.
      *
      * @param bytesByShard the stored size of each owned shard
+     * @param hashByShard the hash of each owned shard in the latest version
      * @param remainingBucketCount the owned buckets that await repair
      * @param otherBytes the size of the files that belong to neither the store nor the page file
      * @param reservedBytes the size of all files but the page file, plus the space that compactions can need
@@ -57,6 +60,7 @@ final class QuotaPolicy {
     record Usage(
             Map<Integer, Long> bytesByShard,
             Set<Integer> readyShards,
+            Map<Integer, Hash> hashByShard,
             int remainingBucketCount,
             long otherBytes,
             long reservedBytes,
@@ -82,8 +86,8 @@ final class QuotaPolicy {
     private long nextDropNanos;
     private PurgeSeries purges;
 
-    /** The purges that ran while writes were refused. A futile one left no fewer buckets to repair than the one before. */
-    private record PurgeSeries(long purgeCount, int remainingBucketCount, int futileCount, long expiryNanos) {}
+    /** The purges that ran while writes were refused. {@code lastUsage} is from the end of the last one. */
+    private record PurgeSeries(long purgeCount, @Nullable Usage lastUsage, int futileCount, long expiryNanos) {}
 
     /** {@code otherBytes} is as in {@link Usage}. */
     QuotaPolicy(
@@ -99,7 +103,7 @@ final class QuotaPolicy {
         reassignmentDeadlineNanos = nowNanos;
         refusalExpiryNanos = nowNanos;
         nextDropNanos = nowNanos + MIN_FULL_NANOS;
-        purges = new PurgeSeries(0, 0, 0, nowNanos);
+        purges = new PurgeSeries(0, null, 0, nowNanos);
         usableBytes = quotaBytes;
         updateUsableBytes(otherBytes);
     }
@@ -199,23 +203,28 @@ final class QuotaPolicy {
         }
         limitExpiryNanos = nowNanos + limitDurationNanos;
         nextDropNanos = nowNanos + CHANGE_INTERVAL_NANOS;
-        purges = new PurgeSeries(0, 0, 0, nowNanos);
+        purges = new PurgeSeries(0, null, 0, nowNanos);
     }
 
-    /** New writes can request purges indefinitely, but a repair that advances with each one will end. */
+    /**
+     * New writes can request purges indefinitely. A purge is not futile if it leaves fewer buckets to repair, or if the
+     * shards are unchanged since the previous one: either repair is finite, even while it is inside one large bucket.
+     */
     private int countFutilePurges(Usage usage, long nowNanos) {
         long purgeCount = finishedPurgeCount.getAsLong();
-        int remainingCount = usage.remainingBucketCount();
+        Usage previous = purges.lastUsage();
+        Usage lastUsage = usage;
         int futileCount = purges.futileCount();
         // Reopening the store resets purgeCount to 0.
-        if (nowNanos - purges.expiryNanos() >= 0 || purgeCount < purges.purgeCount()) {
+        if (previous == null || nowNanos - purges.expiryNanos() >= 0 || purgeCount < purges.purgeCount()) {
             futileCount = 0;
         } else if (purgeCount == purges.purgeCount()) {
-            remainingCount = purges.remainingBucketCount();
-        } else if (remainingCount >= purges.remainingBucketCount()) {
+            lastUsage = previous;
+        } else if (usage.remainingBucketCount() >= previous.remainingBucketCount()
+                && !usage.hashByShard().equals(previous.hashByShard())) {
             futileCount++;
         }
-        purges = new PurgeSeries(purgeCount, remainingCount, futileCount, nowNanos + CHANGE_INTERVAL_NANOS);
+        purges = new PurgeSeries(purgeCount, lastUsage, futileCount, nowNanos + CHANGE_INTERVAL_NANOS);
         return futileCount;
     }
 

@@ -95,6 +95,7 @@ public final class ShardOwnership {
                         new QuotaPolicy.Usage(
                                 Maps.toMap(ownedShards, shard -> store.estimateShardBytes(shardCount, shard)),
                                 progress.readyShards(),
+                                store.getShardHashes(shardCount, ownedShards),
                                 progress.remainingBucketCount(),
                                 measureOtherBytes(),
                                 reservedBytes,

@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.MINUTES;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.finchpost.protocol.codec.Hash;
 import com.finchpost.protocol.tree.ShardSet;
 import com.google.common.collect.ContiguousSet;
 import com.google.common.collect.Maps;
@@ -14,6 +15,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -28,6 +30,7 @@ class QuotaPolicyTest {
     private final QuotaPolicy policy = new QuotaPolicy(1_000, 0, () -> isPurging, () -> purgeCount, 0);
     private final Set<Integer> unassignedShards = new HashSet<>();
     private int shardCount = 16;
+    private long shardRevision;
     private boolean hasRefusedWrite;
     private int remainingBucketCount = 100;
     private Set<Integer> readyShards = Set.of(0, 1, 2, 3, 4, 5, 6);
@@ -333,12 +336,24 @@ class QuotaPolicyTest {
             assertThat(refuseWrites(nCopies(4, 80), 60 * minute + 1, 60 * minute + 60))
                     .hasSize(4);
             remainingBucketCount--;
+            shardRevision++;
             purgeCount++;
         }
         isPurging = false;
 
         assertThat(updateShards(nCopies(4, 60), 500, 800, SECONDS.toNanos(1_261)))
                 .hasSize(4);
+    }
+
+    @Test
+    void repeatedPurgesOfUnchangedShardsDropNone() {
+        refuseWritesDuringPurges(1);
+
+        for (int minute = 1; minute <= 20; minute++) {
+            assertThat(refuseWrites(nCopies(4, 80), 60 * minute + 1, 60 * minute + 60))
+                    .hasSize(4);
+            purgeCount++;
+        }
     }
 
     @Test
@@ -374,11 +389,12 @@ class QuotaPolicyTest {
         assertThat(updateShards(nCopies(4, 90), 500, 990, SECONDS.toNanos(150))).hasSize(4);
     }
 
-    /** Refuses writes for {@code minuteCount} minutes, and finishes one purge at the end of each. */
+    /** Refuses writes for {@code minuteCount} minutes, in which the shards change, and finishes one purge at the end of each. */
     private void refuseWritesDuringPurges(int minuteCount) {
         isPurging = true;
         for (int second = 0; second <= 60 * minuteCount; second++) {
             purgeCount = second / 60;
+            shardRevision++;
             assertThat(refuseWrites(nCopies(4, 80), second, second)).hasSize(4);
         }
     }
@@ -438,6 +454,7 @@ class QuotaPolicyTest {
                 new QuotaPolicy.Usage(
                         Maps.toMap(selectShards(sizes, nowNanos), shard -> (long) sizes.get(shard)),
                         readyShards,
+                        Map.of(0, new Hash(shardRevision, 0, 0, 0)),
                         remainingBucketCount,
                         otherBytes,
                         reservedBytes,
