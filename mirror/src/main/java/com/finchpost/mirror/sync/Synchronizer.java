@@ -164,7 +164,9 @@ public final class Synchronizer implements AutoCloseable {
                 nextHedgeMillis = downloader.scheduleDownloads(upstreams.stream()
                         .filter(upstream -> !gapResolver.isReservedForCheckpoint(upstream))
                         .toList());
-                upstreams.forEach(upstream -> upstream.pollAnnouncement(chain.getNextVersions(), feed.getRoot()));
+                upstreams.stream()
+                        .filter(upstream -> !upstream.isPushSufficient(topic -> chain.getPendingDigest(topic) != null))
+                        .forEach(upstream -> upstream.pollAnnouncement(chain.getNextVersions(), feed.getRoot()));
             } catch (InterruptedException e) {
                 listUpstreams().forEach(upstream -> upstream.close(DropReason.REDUNDANT, "the mirror is stopping"));
                 return;

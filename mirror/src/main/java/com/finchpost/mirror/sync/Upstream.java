@@ -28,6 +28,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** One subscription: it polls a node's announcements until any request to that node fails. */
@@ -117,9 +118,25 @@ final class Upstream {
                 : announcement.ranges().get(topic);
     }
 
-    /** Limits downloads to {@code slotTopics}, unless that is empty. Announcements of other topics are still heard. */
+    /** Limits downloads to {@code slotTopics}, unless that is empty. */
     void setSlotTopics(Set<Integer> slotTopics) {
+        boolean hadOnlyShardSlots = hasOnlyShardSlots();
         this.slotTopics = slotTopics;
+        if (hadOnlyShardSlots && !hasOnlyShardSlots()) {
+            // It can be several versions old, and would make a fallback appear caught up.
+            announcement = null;
+        }
+    }
+
+    /** Returns whether the link only receives pushed deltas, none of which is late, and so needs no further announcement. */
+    boolean isPushSufficient(IntPredicate isDeltaPending) {
+        return announcement != null
+                && hasOnlyShardSlots()
+                && slotTopics.stream().noneMatch(isDeltaPending::test);
+    }
+
+    private boolean hasOnlyShardSlots() {
+        return !slotTopics.isEmpty() && !slotTopics.contains(Topics.GLOBAL);
     }
 
     Set<Integer> getSlotTopics() {

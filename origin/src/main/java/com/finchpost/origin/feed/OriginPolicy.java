@@ -52,6 +52,7 @@ final class OriginPolicy implements FeedPolicy {
     private final FeedLog log;
     private final MirrorAuthenticator authenticator;
     private final FallbackQueue fallbackQueue;
+    private final TopicAssignments assignments = new TopicAssignments();
 
     /** The lowest version that each slot holder can still get without queueing. */
     private final Map<Grant, Long> nextVersions = new HashMap<>();
@@ -84,6 +85,7 @@ final class OriginPolicy implements FeedPolicy {
         SlotSchedule newSchedule = new SlotSchedule(mirrors, origins);
         synchronized (this) {
             schedule = newSchedule;
+            assignments.setMirrors(mirrors, newestVersion);
             originCount = Math.max(1, origins.size());
         }
     }
@@ -118,9 +120,15 @@ final class OriginPolicy implements FeedPolicy {
     @Override
     public CompletableFuture<List<Payload>> readBatch(FeedCredential credential, Map<Integer, Long> firstVersions) {
         List<Payload> batch = readGrantedBatch(credential.mirrorId(), firstVersions);
-        return batch.isEmpty()
-                ? fallbackQueue.enqueueRequest(requireSigner(credential), firstVersions)
-                : CompletableFuture.completedFuture(batch);
+        if (!batch.isEmpty()) {
+            return CompletableFuture.completedFuture(batch);
+        }
+        Map<Integer, Long> assigned = assignments.filterTopics(credential.mirrorId(), firstVersions);
+        if (assigned.isEmpty()) {
+            throw new HttpException(
+                    403, "mirror " + credential.mirrorId() + " is assigned none of the requested topics");
+        }
+        return fallbackQueue.enqueueRequest(requireSigner(credential), assigned);
     }
 
     @Override

@@ -83,6 +83,28 @@ class OriginPolicyTest {
     }
 
     @Test
+    void mirrorGetsAnUnassignedTopicOnlyUpToItsReassignment() {
+        DirectoryEntry mirror = MIRRORS.getFirst().withStatus(DirectoryEntry.Status.OFFLINE);
+        FeedCredential credential = CREDENTIALS.getFirst();
+        policy.setDirectory(List.of(mirror.withShards(List.of(0, 1))), ORIGINS);
+        for (int version = 1; version <= 40; version++) {
+            if (version == 20) {
+                policy.setDirectory(List.of(mirror.withShards(List.of(0))), ORIGINS);
+            }
+            sealVersion();
+            IntStream.range(0, 3).forEach(shard -> FeedFixtures.appendPayload(log, Topics.ofShard(shard), 10));
+        }
+
+        assertThat(policy.readBatch(credential, Map.of(0, 40L, 1, 40L, 2, 40L, 3, 40L))
+                        .getNow(List.of()))
+                .extracting(Payload::topic)
+                .containsExactly(0, 1);
+        assertThat(policy.readBatch(credential, Map.of(2, 20L)).getNow(List.of()))
+                .isNotEmpty();
+        assertThatThrownBy(() -> policy.readBatch(credential, Map.of(2, 40L))).hasMessageContaining("assigned none");
+    }
+
+    @Test
     void nodeWithoutADirectoryCallsNoMirrorUnlisted() {
         OriginPolicy starting = new OriginPolicy(TestNetwork.NETWORK_ID, "origin-0", log, scheduler, ticker);
 
