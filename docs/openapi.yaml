@@ -547,6 +547,29 @@ paths:
               schema: {type: object, required: [purged_version], properties: {purged_version: {type: integer, format: int64}}}
         4XX: {$ref: '#/components/responses/Refused'}
         5XX: {$ref: '#/components/responses/Unavailable'}
+  /v1/relay/{gateway}:
+    post:
+      operationId: relayPrivateLookup
+      tags: [mirror]
+      summary: Passes an encrypted lookup to a gateway (private-lookups.md). Content-Type is optional, which spares browsers a preflight
+      parameters:
+        - {name: gateway, in: path, required: true, description: The id of an online mirror of another operator, schema: {type: string}}
+      requestBody: {required: true, content: {message/ohttp-req: {}}}
+      responses:
+        '200': {description: The gateway's response, content: {message/ohttp-res: {}}}
+        '424': {description: The gateway is unreachable or refused the request, content: {text/plain: {}}}
+        4XX: {$ref: '#/components/responses/Refused'}
+        5XX: {$ref: '#/components/responses/Unavailable'}
+  /v1/gateway:
+    post:
+      operationId: answerPrivateLookup
+      tags: [mirror]
+      summary: Answers a GET /v1/lookup that is encrypted to the mirror's gateway_key (RFC 9458)
+      requestBody: {required: true, content: {message/ohttp-req: {}}}
+      responses:
+        '200': {description: The padded answer or refusal, content: {message/ohttp-res: {}}}
+        4XX: {$ref: '#/components/responses/Refused'}
+        5XX: {$ref: '#/components/responses/Unavailable'}
   /v1/audit-notice:
     post:
       operationId: noteAudit
@@ -909,6 +932,7 @@ components:
         shard_count: {type: integer, format: int64}
         shards: {$ref: '#/components/schemas/ShardIndexes'}
         shield: {const: true}
+        gateway_key: {type: string, description: A key configuration of RFC 9458 in base64}
     NodeAddress:
       type: object
       required: [id, url, region, weight]

@@ -38,6 +38,7 @@ public final class ClientBuilder {
     @Nullable
     TimeSource minTimeSource;
 
+    boolean usesPrivateLookups;
     DeviceClock clock = DeviceClock.SYSTEM;
     PolicyParameters parameters = PolicyParameters.DEFAULT;
     Supplier<ZoneId> timeZone = ZoneId::systemDefault;
@@ -70,6 +71,15 @@ public final class ClientBuilder {
     /** Replaces the system's time zone, from which a client without stored state guesses its region. UTC means no guess. */
     public ClientBuilder timeZone(ZoneId newTimeZone) {
         timeZone = () -> newTimeZone;
+        return this;
+    }
+
+    /**
+     * Sends every lookup through a relay and a gateway of different operators, so that neither learns both the client's
+     * address and the company. A lookup that finds no such pair fails; it is never sent directly.
+     */
+    public ClientBuilder privateLookups(boolean isEnabled) {
+        usesPrivateLookups = isEnabled;
         return this;
     }
 

@@ -1,6 +1,7 @@
 package com.finchpost.client;
 
 import com.finchpost.client.fetch.NodeFetcher;
+import com.finchpost.client.oblivious.PrivateFetcher;
 import com.finchpost.client.policy.PolicyState;
 import com.finchpost.client.selection.SearchFailedException;
 import com.finchpost.client.selection.Searcher;
@@ -69,6 +70,7 @@ public final class FinchpostClient implements Closeable {
     private final TimeSynchronizer time;
     private final KeyEpochMonitor keyEpochMonitor;
     private final DirectoryMaintenance maintenance;
+    private final @Nullable PrivateFetcher privateFetcher;
 
     FinchpostClient(ClientBuilder options) throws IOException {
         StateFile stateFile = options.statePath == null ? null : StateFile.open(options.statePath);
@@ -92,7 +94,7 @@ public final class FinchpostClient implements Closeable {
         PolicyState storedState = policyStore.loadState(trust.getLegacySelection());
         Optional<String> regionPrior = storedState == null ? options.findRegionPrior() : Optional.empty();
         searcher = new Searcher(
-                options.parameters,
+                options.usesPrivateLookups ? PrivateFetcher.adaptParameters(options.parameters) : options.parameters,
                 directoryCache.getDirectory(),
                 options.region,
                 regionPrior.orElse(null),
@@ -117,6 +119,10 @@ public final class FinchpostClient implements Closeable {
         Duration attemptTimeout = Duration.ofMillis(options.parameters.attemptTimeoutMillis());
         maintenance = new DirectoryMaintenance(directoryCache, searcher, time, executor, attemptTimeout);
         searcher.setProber(maintenance::startProbe);
+        privateFetcher = options.usesPrivateLookups
+                ? new PrivateFetcher(
+                        fetcher, trust, time, searcher, hints, directoryCache::getDirectory, maintenance::refreshIfDue)
+                : null;
     }
 
     public static ClientBuilder builder(ClientConfig config) {
@@ -246,7 +252,7 @@ public final class FinchpostClient implements Closeable {
                 searchPermits.release();
             }
         };
-        try (var task = new QueryTask(fetcher, time, new AcceptanceLock(trust), tree, query)) {
+        try (var task = new QueryTask(fetcher, privateFetcher, time, new AcceptanceLock(trust), tree, query)) {
             maintenance.applyRecovery(trust.getSnapshot().recoveryEpoch());
             time.renewIfDue();
             result = searcher.runLookup(task, releasePermit);

@@ -1,6 +1,7 @@
 package com.finchpost.client;
 
 import com.finchpost.client.fetch.NodeFetcher;
+import com.finchpost.client.oblivious.PrivateFetcher;
 import com.finchpost.client.selection.AttemptException;
 import com.finchpost.client.selection.SearchTask;
 import com.finchpost.client.state.AcceptanceLock;
@@ -18,6 +19,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.locks.ReentrantLock;
+import org.jspecify.annotations.Nullable;
 
 /** The one path from a query to an answer that raises the floor. Each search needs its own instance. */
 final class QueryTask implements SearchTask<QueryResult>, AutoCloseable {
@@ -26,6 +28,7 @@ final class QueryTask implements SearchTask<QueryResult>, AutoCloseable {
 
     private final NodeFetcher fetcher;
     private final TimeSynchronizer time;
+    private final @Nullable PrivateFetcher privateFetcher;
     private final TreeId tree;
     private final Query query;
     private final ReentrantLock commitLock = new ReentrantLock();
@@ -37,8 +40,15 @@ final class QueryTask implements SearchTask<QueryResult>, AutoCloseable {
 
     private volatile boolean closed;
 
-    QueryTask(NodeFetcher fetcher, TimeSynchronizer time, AcceptanceLock floorLock, TreeId tree, Query query) {
+    QueryTask(
+            NodeFetcher fetcher,
+            @Nullable PrivateFetcher privateFetcher,
+            TimeSynchronizer time,
+            AcceptanceLock floorLock,
+            TreeId tree,
+            Query query) {
         this.fetcher = fetcher;
+        this.privateFetcher = privateFetcher;
         this.time = time;
         this.floorLock = floorLock;
         this.tree = tree;
@@ -48,7 +58,14 @@ final class QueryTask implements SearchTask<QueryResult>, AutoCloseable {
     @Override
     public Optional<Accepted<QueryResult>> runAttempt(Attempt attempt)
             throws AttemptException, IOException, InterruptedException {
-        PendingAnswer pending = time.fetchAnswer(attempt.getNode(), tree, query, attempt.getTimeout(), attempt);
+        return privateFetcher != null && tree == TreeId.DATA
+                ? privateFetcher.runAttempt(attempt, query, pending -> acceptAnswer(attempt, pending))
+                : acceptAnswer(
+                        attempt, time.fetchAnswer(attempt.getNode(), tree, query, attempt.getTimeout(), attempt));
+    }
+
+    private Optional<Accepted<QueryResult>> acceptAnswer(Attempt attempt, PendingAnswer pending)
+            throws AttemptException, IOException, InterruptedException {
         attempt.reportVerified(pending.getQueueMillis());
         AnswerClock clock = time.awaitClock(pending);
         commitLock.lockInterruptibly();

@@ -2,6 +2,11 @@ package com.finchpost.mirror;
 
 import static java.util.Objects.requireNonNullElse;
 
+import com.finchpost.mirror.forward.HolderExclusions;
+import com.finchpost.mirror.oblivious.Gateway;
+import com.finchpost.mirror.oblivious.GatewayTable;
+import com.finchpost.mirror.oblivious.Relay;
+import com.finchpost.protocol.oblivious.GatewaySecret;
 import com.finchpost.mirror.enrolment.Enroller;
 import com.finchpost.mirror.forward.BatchSender;
 import com.finchpost.mirror.forward.Forwarder;
@@ -113,14 +118,18 @@ public final class MirrorNode implements AutoCloseable {
         PurgeStatus.register(server, () -> Math.min(store.getPurgedVersion(), cache.getPurgedVersion()));
         var time = new TimeService(
                 key, config.origins(), runtime.getClock(), peers, holders, replica, transport, server.getMetrics());
+        var exclusions = new HolderExclusions(peers);
         SectionLoader sections = ReplicaEndpoints.registerMirror(
                 server,
                 runtime,
                 replica,
                 cache,
                 time,
-                new Forwarder(holders, transport, server.getMetrics()),
+                new Forwarder(holders, exclusions, transport, server.getMetrics()),
                 store::getReadyShards);
+        var gateways = new GatewayTable(peers, transport, clock);
+        Gateway.registerRoute(server, GatewaySecret.derive(key), exclusions, gateways);
+        Relay.registerRoute(server, gateways, transport);
         // One batch at a time, so that lookups find a free disk thread.
         var batchSender = new BatchSender(
                 holders,

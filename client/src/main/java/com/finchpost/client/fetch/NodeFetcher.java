@@ -145,6 +145,47 @@ public final class NodeFetcher {
         }
     }
 
+    /**
+     * Like {@link #fetchAnswer}, for a {@code response} with a gateway's answer. The relay supplies any trust roots.
+     *
+     * @param requestedVersion the floor when the request was sent
+     * @throws VerificationException if the answer itself is unacceptable
+     */
+    public FetchedAnswer verifyRelayedAnswer(
+            NodeAddress relay, Query query, HttpResponse response, long requestedVersion, Duration timeout)
+            throws VerificationException, AttemptException, InterruptedException {
+        Answer answer = Answer.decode(response.body());
+        CandidateTrust signer;
+        try {
+            signer = resolveSigner(relay, EMPTY_CHAIN, answer.getRoot().header().keyEpoch(), timeout);
+        } catch (VerificationException e) {
+            throw AttemptException.ofRejection(e);
+        }
+        TrustState state = signer.snapshot().state();
+        VerifiedAnswer verified =
+                new AcceptanceRules(state, InstantSource.system()).verifyAnswer(TreeId.DATA, query, answer);
+        long minVersion = Math.min(requestedVersion, state.getFloorVersion());
+        if (verified.root().getVersion() < minVersion) {
+            throw new VerificationException(
+                    RejectionReason.ROLLBACK,
+                    "version " + verified.root().getVersion() + " is below the floor " + minVersion);
+        }
+        return new FetchedAnswer(
+                verified,
+                signer.chain(),
+                response.getHeader("date"),
+                QueueTime.parseMillis(response.getHeader(QueueTime.HEADER_NAME)),
+                null);
+    }
+
+    /** Returns a response of status 200, unverified. */
+    public HttpResponse fetchSuccess(HttpRequest request)
+            throws VerificationException, AttemptException, InterruptedException {
+        HttpResponse response = sendRequest(request);
+        var _ = requireBody(response);
+        return response;
+    }
+
     /** Returns a verified proof of the nonce of {@code timeRequest}. */
     public TimeProof fetchTime(NodeAddress node, TimeRequest timeRequest, boolean closesConnection, Duration timeout)
             throws AttemptException, InterruptedException {
@@ -323,7 +364,8 @@ public final class NodeFetcher {
         }
     }
 
-    private static byte[] requireBody(HttpResponse response) throws AttemptException {
+    /** Throws unless the status is 200. */
+    public static byte[] requireBody(HttpResponse response) throws AttemptException {
         if (response.status() == STATUS_OK) {
             return response.body();
         }

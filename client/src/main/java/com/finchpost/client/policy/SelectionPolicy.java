@@ -25,6 +25,8 @@ import com.finchpost.client.policy.Search.Attempt;
 import com.finchpost.client.policy.Search.FailedNode;
 import com.finchpost.protocol.directory.NodeAddress;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -139,6 +141,18 @@ public final class SelectionPolicy {
 
     public List<String> getPreferredUrls() {
         return List.copyOf(table.preferredUrls);
+    }
+
+    /** Returns the first of {@code nodes} that is healthy, or else the one whose penalty ends first. */
+    public NodeAddress selectHealthiest(List<NodeAddress> nodes) {
+        return Collections.min(
+                nodes,
+                Comparator.comparingLong(node -> Math.max(table.getHealth(node).penaltyEndMillis, context.nowMillis)));
+    }
+
+    /** Records the failure of a node to which the client has no connection: the gateway of a private lookup. */
+    public void recordIndirectFailure(NodeAddress node, Failure failure) {
+        table.recordFailure(node, failure, context.nowMillis);
     }
 
     public PolicyState exportState() {

@@ -6,6 +6,7 @@ import com.finchpost.client.policy.Failure;
 import com.finchpost.client.policy.Failure.Kind;
 import com.finchpost.protocol.RejectionReason;
 import com.finchpost.protocol.VerificationException;
+import com.finchpost.protocol.directory.NodeAddress;
 import java.time.Duration;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -18,7 +19,15 @@ public final class AttemptException extends Exception {
     private final transient Failure failure;
 
     private AttemptException(String message, @Nullable RejectionReason rejection, Failure failure) {
-        super(message, null, false, false);
+        this(message, rejection, failure, null);
+    }
+
+    private AttemptException(
+            String message,
+            @Nullable RejectionReason rejection,
+            Failure failure,
+            @Nullable AttemptException gatewayFault) {
+        super(message, gatewayFault, false, false);
         this.rejection = rejection;
         this.failure = failure;
     }
@@ -45,6 +54,18 @@ public final class AttemptException extends Exception {
     /** The answer is authentic, but there is no time proof and {@code cause} rules out a fallback. */
     public static AttemptException ofClock(String cause) {
         return new AttemptException("no node gave a time proof, and " + cause, null, Failure.of(Kind.UNJUDGED));
+    }
+
+    /** The relay has delivered the gateway's {@code fault}. It will serve soon, through another gateway. */
+    public static AttemptException ofGatewayFault(NodeAddress gateway, AttemptException fault) {
+        Kind kind = fault.failure.kind() == Kind.BUSY ? Kind.BUSY : Kind.BEHIND;
+        return new AttemptException(
+                fault.getMessage() + " (from gateway " + gateway.id() + ")", fault.rejection, Failure.of(kind), fault);
+    }
+
+    /** Returns what the gateway of a private lookup did wrong, if the relay is blameless. */
+    public @Nullable AttemptException getGatewayFault() {
+        return (AttemptException) getCause();
     }
 
     /** Returns why the response failed verification, or empty if there was no response to verify. */

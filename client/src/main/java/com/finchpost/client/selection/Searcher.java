@@ -1,5 +1,6 @@
 package com.finchpost.client.selection;
 
+import com.finchpost.client.policy.Failure;
 import com.finchpost.client.policy.NodeDirectory;
 import com.finchpost.client.policy.PolicyAction;
 import com.finchpost.client.policy.PolicyEvent;
@@ -81,6 +82,14 @@ public final class Searcher {
 
     public synchronized @Nullable String getHomeRegion() {
         return policy.getHomeRegion();
+    }
+
+    public synchronized NodeAddress selectHealthiest(List<NodeAddress> nodes) {
+        return policy.selectHealthiest(nodes);
+    }
+
+    public synchronized void recordIndirectFailure(NodeAddress node, Failure failure) {
+        policy.recordIndirectFailure(node, failure);
     }
 
     /**

@@ -52,6 +52,11 @@ public final class TimeSynchronizer {
     /** {@code created} precedes every request, so a node that delays the proof can only make answers look older. */
     private record Nonce(Hash value, ClockReading created) {}
 
+    /** The requests for one private answer. */
+    public interface RelayedFetch {
+        NodeFetcher.FetchedAnswer fetchAnswer() throws AttemptException, InterruptedException;
+    }
+
     private final NodeFetcher fetcher;
     private final TrustStore trust;
     private final DeviceClock clock;
@@ -148,6 +153,13 @@ public final class TimeSynchronizer {
             cancelSearch();
         }
         return new PendingAnswer(node, fetched, sent, ClockReading.of(clock));
+    }
+
+    /** Like the other overload, for an answer that {@code relay} passes on. The time search asks for any proof. */
+    public PendingAnswer fetchAnswer(NodeAddress relay, RelayedFetch fetch)
+            throws AttemptException, InterruptedException {
+        ClockReading sent = ClockReading.of(clock);
+        return new PendingAnswer(relay, fetch.fetchAnswer(), sent, ClockReading.of(clock));
     }
 
     /**

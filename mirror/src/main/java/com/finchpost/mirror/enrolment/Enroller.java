@@ -3,6 +3,8 @@ package com.finchpost.mirror.enrolment;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
+import com.finchpost.protocol.oblivious.GatewaySecret;
+import java.util.concurrent.TimeUnit;
 import com.finchpost.files.JsonFiles;
 import com.finchpost.mirror.MirrorConfig;
 import com.finchpost.mirror.peer.PeerTable;
@@ -32,12 +34,24 @@ public final class Enroller {
     private static final long MIN_RETRY_DELAY_MILLIS = 2_000;
     private static final long MAX_RETRY_DELAY_MILLIS = 600_000;
 
+    /** How soon a mirror declares its gateway key after the origin's upgrade. */
+    private static final long RECHECK_INTERVAL_NANOS = TimeUnit.HOURS.toNanos(1);
+
     /** The origin rejected the statement, so the directory is unchanged. */
-    public static final class RefusedException extends IOException {
+    public static class RefusedException extends IOException {
         private static final long serialVersionUID = 1L;
 
         RefusedException(String reason) {
             super("the origin refused the enrolment: " + reason);
+        }
+    }
+
+    /** The origin is of release 0.6.0, or has not reached log format 5. Both name the member. */
+    private static final class GatewayKeyRefusedException extends RefusedException {
+        private static final long serialVersionUID = 1L;
+
+        GatewayKeyRefusedException(String reason) {
+            super(reason);
         }
     }
 
@@ -75,6 +89,15 @@ public final class Enroller {
         EnrolmentFile accepted = readAcceptedStatement();
         MirrorStatement statement = createStatement(Math.max(
                 clock.millis(), accepted == null ? 0 : accepted.statement().sequence() + 1));
+        try {
+            return sendStatement(statement, originUrls, invitationSecret);
+        } catch (GatewayKeyRefusedException _) {
+            return sendStatement(statement.withGatewayKey(null), originUrls, invitationSecret);
+        }
+    }
+
+    private DirectoryEntry sendStatement(MirrorStatement statement, List<String> originUrls, @Nullable String invitationSecret)
+            throws IOException, InterruptedException {
         byte[] body = EnrolmentRequest.sign(
                         statement, config.decodeTrustRoot().policy().networkId(), key, invitationSecret)
                 .encode();
@@ -89,7 +112,8 @@ public final class Enroller {
                     return DirectoryEntry.decode(Bytes.wrap(response.body()));
                 }
                 if (response.status() != 429 && response.status() < 500) {
-                    throw new RefusedException(response.getBodyText().strip());
+                    String reason = response.getBodyText().strip();
+                    throw reason.contains("gateway_key") ? new GatewayKeyRefusedException(reason) : new RefusedException(reason);
                 }
                 failures.add(url + ": " + response.getBodyText().strip());
             } catch (TransportException e) {
@@ -113,7 +137,8 @@ public final class Enroller {
                         delayMillis = Math.min(2 * delayMillis, MAX_RETRY_DELAY_MILLIS)) {
                     Thread.sleep(delayMillis);
                 }
-                while (keyEpoch == keyEpochSupplier.getAsLong() && usableBytes == usableBytesSupplier.getAsLong()) {
+                long checkedNanos = System.nanoTime();
+                while (keyEpoch == keyEpochSupplier.getAsLong() && usableBytes == usableBytesSupplier.getAsLong() && System.nanoTime() - checkedNanos < RECHECK_INTERVAL_NANOS) {
                     Thread.sleep(MIN_RETRY_DELAY_MILLIS);
                 }
             }
@@ -155,7 +180,7 @@ public final class Enroller {
                 usableBytes,
                 config.computeUplinkMbps(),
                 sequence,
-                config.contact());
+                config.contact(), GatewaySecret.derive(key).getKey().toString());
     }
 
     /** A missing or damaged file only causes one more statement. */

@@ -2,6 +2,7 @@ package com.finchpost.mirror.forward;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import java.util.Set;
 import com.finchpost.mirror.peer.Hedger;
 import com.finchpost.mirror.peer.HolderTable;
 import com.finchpost.mirror.peer.Peer;
@@ -43,11 +44,13 @@ public final class Forwarder implements SectionSource {
     private static final long LATENCY_MARGIN_NANOS = MILLISECONDS.toNanos(3);
 
     private final HolderTable holders;
+    private final HolderExclusions exclusions;
     private final Hedger requester;
     private final LongAdder sectionBytes;
     private final LongAdder differenceBytes;
 
-    public Forwarder(HolderTable holders, HttpTransport transport, Metrics metrics) {
+    public Forwarder(HolderTable holders, HolderExclusions exclusions, HttpTransport transport, Metrics metrics) {
+        this.exclusions = exclusions;
         this.holders = holders;
         this.requester = new Hedger("section", transport, holders.getScheduler(), metrics);
         String help = "Bytes of the verified responses to section requests, by encoding.";
@@ -82,6 +85,7 @@ public final class Forwarder implements SectionSource {
         private final @Nullable SectionBase base;
         private final int shard;
         private final List<Peer> requested = new ArrayList<>();
+        private final Set<String> excludedUrls;
         private int originRequestCount;
         private boolean hasAskedShield;
 
@@ -93,6 +97,7 @@ public final class Forwarder implements SectionSource {
             this.subQuery = subQuery;
             this.bucketHash = bucketHash;
             shard = getShard(holders, subQuery);
+            excludedUrls = exclusions.findExcludedUrls(subQuery);
             baseMemory = memory.fork();
             base = outdatedSection == null ? null : SectionBase.fromSection(outdatedSection, subQuery, baseMemory);
         }
@@ -107,13 +112,13 @@ public final class Forwarder implements SectionSource {
             if (next == null && allowsCostlyNode && !hasAskedShield) {
                 hasAskedShield = true;
                 next = holders.listReadyShields(Service.LOOKUP).stream()
-                        .filter(shield -> !requested.contains(shield))
+                        .filter(this::mayAsk)
                         .findFirst()
                         .orElse(null);
             }
             if (next == null && allowsCostlyNode && originRequestCount < MAX_ORIGIN_REQUESTS) {
                 next = holders.listOrigins().stream()
-                        .filter(origin -> !requested.contains(origin))
+                        .filter(this::mayAsk)
                         .findFirst()
                         .orElse(null);
                 originRequestCount++;
@@ -155,6 +160,10 @@ public final class Forwarder implements SectionSource {
             baseMemory.close();
         }
 
+        private boolean mayAsk(Peer peer) {
+            return !requested.contains(peer) && !excludedUrls.contains(peer.getUrl());
+        }
+
         /** Includes unready holders, because a mirror that restarted without the origin has data but no ready shard. */
         private @Nullable Peer selectRemainingHolder() {
             Predicate<Peer> filter = holder -> holder.acceptsRequests(Service.LOOKUP);
@@ -162,7 +171,7 @@ public final class Forwarder implements SectionSource {
             return ready != null
                     ? ready
                     : holders.listUnreadyHolders(shard).stream()
-                            .filter(holder -> filter.test(holder) && !requested.contains(holder))
+                            .filter(holder -> filter.test(holder) && mayAsk(holder))
                             .findFirst()
                             .orElse(null);
         }
@@ -172,7 +181,7 @@ public final class Forwarder implements SectionSource {
             HolderTable.Selection selection = holders.selectHolders(
                     shard,
                     Math.max(1, HolderTable.WARM_HOLDER_COUNT - requested.size()),
-                    holder -> filter.test(holder) && !requested.contains(holder));
+                    holder -> filter.test(holder) && mayAsk(holder));
             if (selection.usable().isEmpty()) {
                 if (requested.isEmpty() && selection.unprobed().isEmpty()) {
                     holders.moveSearchWindow(shard);

@@ -3,6 +3,7 @@ package com.finchpost.mirror.forward;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.concurrent.CompletableFuture;
 import com.finchpost.mirror.peer.SimulatedFleet;
 import com.finchpost.protocol.codec.Bytes;
 import com.finchpost.protocol.codec.Hash;
@@ -32,7 +33,8 @@ class ForwarderSimulationTest {
     private static final String MIRROR_URLS = "https://mirror-";
 
     private final SimulatedFleet fleet = new SimulatedFleet(HONEST);
-    private final Forwarder forwarder = new Forwarder(fleet.holders, fleet, new Metrics());
+    private final HolderExclusions exclusions = new HolderExclusions(fleet.peers);
+    private final Forwarder forwarder = new Forwarder(fleet.holders, exclusions, fleet, new Metrics());
 
     @Test
     void stallingAndForgingHoldersCostFewRequestsAndNoTime() {
@@ -54,6 +56,29 @@ class ForwarderSimulationTest {
         assertThat(waitMillis.get(29_700)).isEqualTo(30);
         assertThat(fleet.countDataRequests(MIRROR_URLS)).isLessThan(31_000);
         assertThat(fleet.countDataRequests(SimulatedFleet.ORIGIN_URL)).isLessThan(30);
+    }
+
+    @Test
+    void relayIsNotAskedForTheSectionOfItsPrivateLookup() {
+        String relayOperator = fleet.addMirror(0, SimulatedFleet.withProbes(true, HONEST)).operator();
+        var lookup = new CompletableFuture<Boolean>();
+        var _ = exclusions.runExcluding(QUERY, relayOperator, () -> lookup);
+
+        assertThat(forwardSections(10)).hasSize(10);
+        assertThat(fleet.countDataRequests(MIRROR_URLS)).isZero();
+
+        lookup.complete(true);
+        assertThat(forwardSections(10)).hasSize(10);
+        assertThat(fleet.countDataRequests(MIRROR_URLS)).isPositive();
+    }
+
+    @Test
+    void neitherShieldNorOriginIsAskedIfAShieldIsTheRelay() {
+        String relayOperator = fleet.addShield(HONEST).operator();
+        var _ = exclusions.runExcluding(QUERY, relayOperator, CompletableFuture::new);
+
+        assertThat(forwardSections(10)).isEmpty();
+        assertThat(fleet.countDataRequests("https://")).isZero();
     }
 
     @Test

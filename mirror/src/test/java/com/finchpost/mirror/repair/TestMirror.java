@@ -1,5 +1,6 @@
 package com.finchpost.mirror.repair;
 
+import com.finchpost.mirror.forward.HolderExclusions;
 import com.finchpost.mirror.forward.BatchSender;
 import com.finchpost.mirror.forward.Forwarder;
 import com.finchpost.mirror.peer.DirectoryTracker;
@@ -96,7 +97,7 @@ public record TestMirror(
                 replica,
                 cache.getEntries(),
                 time,
-                new Forwarder(holders, transport, metrics),
+                new Forwarder(holders, new HolderExclusions(peers), transport, metrics),
                 store::getReadyShards);
         TestMirror mirror = new TestMirror(
                 id.startsWith(SHIELD_ID_PREFIX)

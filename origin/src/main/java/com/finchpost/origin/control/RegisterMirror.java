@@ -96,7 +96,7 @@ public record RegisterMirror(
                 operator,
                 shardCount,
                 shards);
-        return isShield ? entry.toShield() : entry;
+        return isShield ? entry.toShield() : entry.withGatewayKey(statement.gatewayKey());
     }
 
     private MirrorRecord.Enrolment createEnrolment(@Nullable String invitationId) {

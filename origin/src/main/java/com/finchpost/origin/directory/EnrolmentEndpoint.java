@@ -2,6 +2,7 @@ package com.finchpost.origin.directory;
 
 import static java.util.Objects.requireNonNull;
 
+import com.finchpost.protocol.oblivious.GatewayKey;
 import com.finchpost.origin.apply.ReplicatedState;
 import com.finchpost.origin.config.AdvertisedUrl;
 import com.finchpost.origin.config.OriginConfig;
@@ -11,6 +12,7 @@ import com.finchpost.origin.control.JsonBodies;
 import com.finchpost.origin.control.MirrorRecord;
 import com.finchpost.origin.control.RegisterMirror;
 import com.finchpost.origin.control.Tokens;
+import com.finchpost.origin.log.LogFormat;
 import com.finchpost.origin.time.ClusterTime;
 import com.finchpost.protocol.VerificationException;
 import com.finchpost.protocol.directory.DirectoryEntry;
@@ -66,6 +68,9 @@ public final class EnrolmentEndpoint {
         MirrorStatement statement;
         try {
             statement = body.verifyStatement(networkId);
+            if (statement.gatewayKey() != null) {
+                var _ = GatewayKey.parse(statement.gatewayKey());
+            }
         } catch (VerificationException e) {
             throw new HttpException(400, e.getMessage());
         }
@@ -74,6 +79,9 @@ public final class EnrolmentEndpoint {
         String operator = authorizeMirror(statement, invitationHash, nowMillis);
         ControlState control = state.requireControl();
         checkUrl(() -> AdvertisedUrl.checkSyntax(statement.url()));
+        if (statement.gatewayKey() != null && state.machine().getLogFormat() < LogFormat.GATEWAY_KEYS) {
+            throw new HttpException(409, "gateway_key needs log format " + LogFormat.GATEWAY_KEYS + "; omit it until every origin node is upgraded");
+        }
 
         // A dry run keeps refused and replayed statements away from the resolver, the planner and the log.
         MirrorRecord existing = control.mirrors().get(statement.id());

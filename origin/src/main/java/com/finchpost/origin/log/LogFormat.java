@@ -49,6 +49,9 @@ public final class LogFormat {
     /** From this format, each version derives the review indexes, and the backfill runs. */
     public static final int REVIEW_INDEXES = ARCHIVE;
 
+    /** From this format, a mirror's statement and directory entry can have a gateway key. */
+    public static final int GATEWAY_KEYS = ARCHIVE;
+
     /** The format of a new or restored network. */
     public static final int LATEST = ARCHIVE;
 

@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * One node in the signed directory. Unknown members are ignored, so that a newer origin can add some.
  *
  * @param shield true for a mirror that the network's operator runs as a shield; otherwise null, so that it is omitted
+ * @param gatewayKey the key to which private lookups are encrypted; null for a mirror that has declared none
  */
 @JsonIgnoreProperties(ignoreUnknown = true)
 public record DirectoryEntry(
@@ -26,7 +27,8 @@ public record DirectoryEntry(
         String operator,
         int shardCount,
         List<Integer> shards,
-        @Nullable Boolean shield) {
+        @Nullable Boolean shield,
+        @Nullable String gatewayKey) {
     public static final Hash MIRROR_PARTITION = RecordKey.hashPartition("mirror");
     public static final Hash ORIGIN_PARTITION = RecordKey.hashPartition("origin");
 
@@ -42,7 +44,7 @@ public record DirectoryEntry(
         shield = Boolean.TRUE.equals(shield) ? true : null;
     }
 
-    /** Creates the entry of a node that is not a shield. */
+    /** Creates the entry of a node that is neither a shield nor a gateway. */
     public DirectoryEntry(
             String id,
             String region,
@@ -53,7 +55,7 @@ public record DirectoryEntry(
             String operator,
             int shardCount,
             List<Integer> shards) {
-        this(id, region, url, weight, status, key, operator, shardCount, shards, null);
+        this(id, region, url, weight, status, key, operator, shardCount, shards, null, null);
     }
 
     /** Throws {@link IllegalArgumentException} if {@code value} is not an entry. */
@@ -65,17 +67,29 @@ public record DirectoryEntry(
         return shield != null;
     }
 
+    /** Returns whether {@code relay} may pass private lookups to this node. */
+    public boolean isGatewayFor(DirectoryEntry relay) {
+        return gatewayKey != null && status == Status.ONLINE && !isShield() && !operator.equals(relay.operator());
+    }
+
+    public DirectoryEntry withGatewayKey(@Nullable String newGatewayKey) {
+        return new DirectoryEntry(
+                id, region, url, weight, status, key, operator, shardCount, shards, shield, newGatewayKey);
+    }
+
     /** Returns this entry as a shield's. Its weight is 0, so that clients which ignore the role ask it last. */
     public DirectoryEntry toShield() {
-        return new DirectoryEntry(id, region, url, 0, status, key, operator, shardCount, shards, true);
+        return new DirectoryEntry(id, region, url, 0, status, key, operator, shardCount, shards, true, gatewayKey);
     }
 
     public DirectoryEntry withStatus(Status newStatus) {
-        return new DirectoryEntry(id, region, url, weight, newStatus, key, operator, shardCount, shards, shield);
+        return new DirectoryEntry(
+                id, region, url, weight, newStatus, key, operator, shardCount, shards, shield, gatewayKey);
     }
 
     public DirectoryEntry withShards(List<Integer> newShards) {
-        return new DirectoryEntry(id, region, url, weight, status, key, operator, shardCount, newShards, shield);
+        return new DirectoryEntry(
+                id, region, url, weight, status, key, operator, shardCount, newShards, shield, gatewayKey);
     }
 
     /** Returns the entry that assigns the same buckets after a split into {@code newShardCount} shards. */
@@ -85,7 +99,8 @@ public record DirectoryEntry(
         }
         List<Integer> newShards = List.copyOf(
                 ShardSet.of(shardCount, shards).withShardCount(newShardCount).indexes());
-        return new DirectoryEntry(id, region, url, weight, status, key, operator, newShardCount, newShards, shield);
+        return new DirectoryEntry(
+                id, region, url, weight, status, key, operator, newShardCount, newShards, shield, gatewayKey);
     }
 
     public RecordKey toKey(Hash partitionHash) {

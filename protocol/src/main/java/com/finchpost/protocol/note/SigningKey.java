@@ -9,6 +9,9 @@ import java.util.Arrays;
 import java.util.Base64;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.bouncycastle.crypto.digests.SHA256Digest;
+import org.bouncycastle.crypto.generators.HKDFBytesGenerator;
+import org.bouncycastle.crypto.params.HKDFParameters;
 import org.bouncycastle.math.ec.rfc8032.Ed25519;
 
 /** A named Ed25519 private key. Signatures are deterministic. {@link #toString} reveals only the public key. */
@@ -67,6 +70,15 @@ public final class SigningKey {
         byte[] signature = new byte[Ed25519.SIGNATURE_SIZE];
         Ed25519.sign(seed, 0, verifierKey.publicKey().array(), 0, message, 0, message.length, signature, 0);
         return signature;
+    }
+
+    /** Returns 32 bytes for the use that {@code label} names. They reveal nothing about this key or other labels' secrets. */
+    public byte[] deriveSecret(String label) {
+        var generator = new HKDFBytesGenerator(new SHA256Digest());
+        generator.init(new HKDFParameters(seed, null, Bytes.ofUtf8(label).array()));
+        byte[] secret = new byte[Ed25519.SECRET_KEY_SIZE];
+        generator.generateBytes(secret, 0, secret.length);
+        return secret;
     }
 
     @Override

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
+import com.finchpost.protocol.oblivious.GatewaySecret;
 import com.finchpost.files.DurableFiles;
 import com.finchpost.files.JsonFiles;
 import com.finchpost.harness.fault.Behavior;
@@ -167,7 +168,7 @@ public final class ClusterCreator {
         int weight = (int) Math.ceil(requireNonNullElse(spec.uplinkMbps, DEFAULT_WEIGHT));
         List<DirectoryEntry> entries = new ArrayList<>();
         for (ClusterNode mirror : mirrors) {
-            String key = mirrorKeys.get(entries.size()).getVerifierKey().toString();
+            SigningKey key = mirrorKeys.get(entries.size());
             boolean isShield = mirror.role() == ClusterNode.Role.SHIELD;
             var entry = new DirectoryEntry(
                     mirror.id(),
@@ -175,13 +176,13 @@ public final class ClusterCreator {
                     mirror.url(),
                     weight,
                     DirectoryEntry.Status.ONLINE,
-                    key,
+                    key.getVerifierKey().toString(),
                     isShield ? "operator" : mirror.id(),
                     spec.shardCount,
                     isShield
                             ? IntStream.range(0, spec.shardCount).boxed().toList()
                             : requireNonNull(shardsById.get(mirror.id())));
-            entries.add(isShield ? entry.toShield() : entry);
+            entries.add(isShield ? entry.toShield() : entry.withGatewayKey(GatewaySecret.derive(key).getKey().toString()));
         }
         return entries;
     }

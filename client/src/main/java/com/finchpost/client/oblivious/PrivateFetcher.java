@@ -1,0 +1,173 @@
+package com.finchpost.client.oblivious;
+
+import com.finchpost.client.fetch.NodeFetcher;
+import com.finchpost.client.fetch.NodeFetcher.FetchedAnswer;
+import com.finchpost.client.oblivious.GatewayCache.Gateway;
+import com.finchpost.client.oblivious.GatewayCache.RelayEntry;
+import com.finchpost.client.policy.NodeDirectory;
+import com.finchpost.client.policy.PolicyParameters;
+import com.finchpost.client.selection.AttemptException;
+import com.finchpost.client.selection.SearchTask.Attempt;
+import com.finchpost.client.selection.Searcher;
+import com.finchpost.client.state.HintStore;
+import com.finchpost.client.state.TrustStore;
+import com.finchpost.client.time.PendingAnswer;
+import com.finchpost.client.time.TimeSynchronizer;
+import com.finchpost.protocol.RejectionReason;
+import com.finchpost.protocol.VerificationException;
+import com.finchpost.protocol.directory.NodeAddress;
+import com.finchpost.protocol.oblivious.BinaryHttp;
+import com.finchpost.protocol.oblivious.GatewayKey;
+import com.finchpost.protocol.oblivious.GatewayRanking;
+import com.finchpost.protocol.oblivious.ObliviousExchange;
+import com.finchpost.protocol.oblivious.PrivateLookup;
+import com.finchpost.protocol.proof.Query;
+import com.finchpost.transport.HttpRequest;
+import com.finchpost.transport.HttpResponse;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+
+/**
+ * Runs a lookup's attempt through its node as the relay. The query leaves only encrypted. Thread-safe.
+ *
+ * <p>What a response decrypts to is the gateway's doing, so the relay keeps its standing and gets another gateway. Any
+ * other failure counts against both. A relay that could fail its gateways at no cost would steer clients to its own.
+ */
+public final class PrivateFetcher {
+    /** A gateway that is a version behind has usually caught up by the second request. */
+    private static final int MAX_REQUEST_COUNT = 2;
+
+    /** The checks of time and floor that every answer passes. */
+    public interface Acceptor<R> {
+        R acceptAnswer(PendingAnswer answer) throws AttemptException, IOException, InterruptedException;
+    }
+
+    private final NodeFetcher fetcher;
+    private final TrustStore trust;
+    private final TimeSynchronizer time;
+    private final Searcher searcher;
+    private final Supplier<NodeDirectory> directory;
+    private final Consumer<NodeAddress> directoryRefresher;
+    private final GatewayCache cache;
+
+    /** {@code directoryRefresher} starts a refresh from the given node if one is due. */
+    public PrivateFetcher(
+            NodeFetcher fetcher,
+            TrustStore trust,
+            TimeSynchronizer time,
+            Searcher searcher,
+            HintStore hints,
+            Supplier<NodeDirectory> directory,
+            Consumer<NodeAddress> directoryRefresher) {
+        this.fetcher = fetcher;
+        this.trust = trust;
+        this.time = time;
+        this.searcher = searcher;
+        this.directory = directory;
+        this.directoryRefresher = directoryRefresher;
+        cache = new GatewayCache(hints);
+    }
+
+    /** An attempt takes two round trips instead of one. */
+    public static PolicyParameters adaptParameters(PolicyParameters direct) {
+        return direct.withValues(
+                Map.of("nearby_millis", 2 * direct.nearbyMillis(), "min_hedge_millis", 2 * direct.minHedgeMillis()));
+    }
+
+    public <R> R runAttempt(Attempt attempt, Query query, Acceptor<R> acceptor)
+            throws AttemptException, IOException, InterruptedException {
+        NodeAddress relay = attempt.getNode();
+        RelayEntry entry = findGateways(attempt);
+        List<NodeAddress> addresses =
+                entry.gateways().stream().map(Gateway::address).toList();
+        Gateway gateway = entry.gateways().get(addresses.indexOf(searcher.selectHealthiest(addresses)));
+        var lookup = new PrivateLookup(query, entry.operator());
+        try {
+            return acceptor.acceptAnswer(time.fetchAnswer(relay, () -> fetchAnswer(attempt, gateway, lookup)));
+        } catch (AttemptException e) {
+            AttemptException gatewayFault = e.getGatewayFault();
+            if (gatewayFault != null) {
+                searcher.recordIndirectFailure(gateway.address(), gatewayFault.getFailure());
+                cache.demoteGateway(entry, gateway);
+            } else if (!e.isClockFailure() && !e.getFailure().isTemporary()) {
+                searcher.recordIndirectFailure(gateway.address(), e.getFailure());
+                // The gateway may have left the directory.
+                cache.removeEntry(relay);
+            }
+            throw e;
+        }
+    }
+
+    private RelayEntry findGateways(Attempt attempt) throws AttemptException, InterruptedException {
+        NodeAddress relay = attempt.getNode();
+        NodeDirectory nodes = directory.get();
+        if (nodes.getOrigins().contains(relay)) {
+            // The known mirrors have failed, and may all be gone.
+            directoryRefresher.accept(relay);
+            throw AttemptException.ofUnavailable("an origin node relays no private lookups");
+        }
+        long day = GatewayRanking.computeDay(time.estimateNowMillis());
+        RelayEntry entry =
+                cache.findEntry(relay, day, trust.getSnapshot().getKeyEpoch()).orElse(null);
+        if (entry == null) {
+            entry = GatewayReader.readGateways(attempt, nodes, time, day);
+            cache.putEntry(entry);
+        }
+        return entry;
+    }
+
+    private FetchedAnswer fetchAnswer(Attempt attempt, Gateway gateway, PrivateLookup lookup)
+            throws AttemptException, InterruptedException {
+        for (int count = 1; ; count++) {
+            long floorVersion = trust.getState().getFloorVersion();
+            HttpResponse response = exchangeMessages(attempt, gateway, lookup);
+            try {
+                return fetcher.verifyRelayedAnswer(
+                        attempt.getNode(), lookup.query(), response, floorVersion, attempt.getTimeout());
+            } catch (VerificationException e) {
+                boolean isBehind = e.getReason() == RejectionReason.ROLLBACK;
+                if (!isBehind || count == MAX_REQUEST_COUNT) {
+                    // The gateway cannot know the floor, so an older version is no misbehaviour.
+                    throw AttemptException.ofGatewayFault(
+                            gateway.address(),
+                            isBehind
+                                    ? AttemptException.ofBehind("behind: " + e.getMessage())
+                                    : AttemptException.ofRejection(e));
+                }
+            }
+        }
+    }
+
+    /** Returns the relay's headers with the gateway's answer. */
+    private HttpResponse exchangeMessages(Attempt attempt, Gateway gateway, PrivateLookup lookup)
+            throws AttemptException, InterruptedException {
+        String url = attempt.getNode().url()
+                + PrivateLookup.RELAY_PATH
+                + gateway.address().id();
+        HttpResponse outer;
+        BinaryHttp.Response inner;
+        try {
+            var exchange = ObliviousExchange.sealRequest(GatewayKey.parse(gateway.key()), lookup.encode());
+            outer = fetcher.fetchSuccess(HttpRequest.post(url, exchange.getRequest())
+                    .withHeader("content-type", ObliviousExchange.REQUEST_TYPE)
+                    .withMaxResponseBytes(PrivateLookup.MAX_RESPONSE_BYTES)
+                    .withTimeout(attempt.getTimeout())
+                    .withProgress(attempt));
+            inner = BinaryHttp.Response.decode(exchange.openResponse(outer.body()));
+        } catch (VerificationException e) {
+            throw AttemptException.ofUnavailable(
+                    "through gateway " + gateway.address().id() + ": " + e.getMessage());
+        }
+        try {
+            byte[] body = NodeFetcher.requireBody(new HttpResponse(
+                    inner.status(), inner.headers(), inner.content().array()));
+            return new HttpResponse(outer.status(), outer.headers(), body);
+        } catch (AttemptException e) {
+            // Every gateway would refuse an answer that is too large, so that must not prolong the search.
+            throw e.getFailure().isTemporary() ? AttemptException.ofGatewayFault(gateway.address(), e) : e;
+        }
+    }
+}
