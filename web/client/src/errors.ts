@@ -1,4 +1,4 @@
-import type { RejectionReason } from './protocol/verification-error.js';
+import type { RejectionReason, VerificationError } from './protocol/verification-error.js';
 
 /** `unreachable` is a network error or a response without a signed note; `unavailable` is any HTTP status but 200 and 409 (`behind`). */
 export type TransportReason = 'unreachable' | 'timeout' | 'unavailable' | 'behind';
@@ -14,6 +14,20 @@ export class TransportError extends Error {
     readonly status = 0,
   ) {
     super(message);
+  }
+}
+
+/** The relay of a private lookup has delivered the gateway's `fault`, and is blameless. */
+export class GatewayError extends Error {
+  override readonly name = 'GatewayError';
+  readonly reason: RejectionReason | TransportReason;
+
+  constructor(
+    readonly gatewayId: string,
+    readonly fault: TransportError | VerificationError,
+  ) {
+    super(fault.message);
+    this.reason = fault.reason;
   }
 }
 

@@ -15,6 +15,12 @@ import {
   type AnswerMetadata,
   runQueryAttempt,
 } from './network/query-attempt.js';
+import { GatewayCache } from './oblivious/gateway-cache.js';
+import {
+  adaptParameters,
+  PrivateFetcher,
+  type PrivateResources,
+} from './oblivious/private-fetcher.js';
 import type { NodeEntry } from './policy/node-directory.js';
 import {
   BROWSER_PARAMETERS,
@@ -80,6 +86,12 @@ export interface ClientOptions {
    * default the system's. UTC means no guess.
    */
   readonly readTimeZone?: () => string | Promise<string>;
+  /**
+   * Sends every lookup through a relay and a gateway of different operators, so that neither learns
+   * both the client's address and the company. A lookup that finds no such pair fails; it is never
+   * sent directly.
+   */
+  readonly privateLookups?: boolean;
   /** Replaces parameters of the selection policy (docs/client.md). */
   readonly parameters?: Partial<PolicyParameters>;
   readonly fetch?: FetchFunction;
@@ -135,6 +147,7 @@ export class FinchpostClient {
   readonly #hasShields: boolean;
   readonly #minTimeSource: TimeSource;
   readonly #keyEpochMonitor: KeyEpochMonitor;
+  readonly #privateFetcher: PrivateFetcher | undefined;
   #lastSource: NodeEntry | undefined;
 
   private constructor(
@@ -146,6 +159,7 @@ export class FinchpostClient {
     policyState: PolicyState | undefined,
     regionPrior: string | undefined,
     directoryState: DirectoryState | undefined,
+    privateResources: PrivateResources | undefined,
   ) {
     const { clock = readSystemClock, onAttemptFailure } = options;
     const parameters = resolveParameters(options);
@@ -202,6 +216,14 @@ export class FinchpostClient {
       this.#directory.getDirectory(),
       policyState,
     );
+    this.#privateFetcher =
+      privateResources &&
+      new PrivateFetcher({
+        ...privateResources,
+        searcher: this.#searcher,
+        getDirectory: () => this.#directory.getDirectory(),
+        refreshDirectory: (source) => this.#refreshDirectoryIfDue(source),
+      });
     const sessionHints = new HintStore(options.sessionStore ?? new MemoryStateStore());
     const readings = new ReadingCodec(clock, options.bootClock);
     this.#time = new TimeSynchronizer(
@@ -234,10 +256,11 @@ export class FinchpostClient {
     const trustRoot = parseTrustRoot(utf8ToBytes(config.trust_root));
     const hints = new HintStore(options.store);
     const policyStore = new PolicyStore(hints, IS_BROWSER || !!options.sessionStore);
-    const [trustStore, storedState, directoryState] = await Promise.all([
+    const [trustStore, storedState, directoryState, privateResources] = await Promise.all([
       TrustStore.open(options.store, trustRoot),
       policyStore.loadState(),
       DirectoryCache.loadState(hints),
+      options.privateLookups ? loadPrivateResources(hints) : undefined,
     ]);
     const regionPrior = storedState ? undefined : await readRegionPrior(config, options);
     const client = new FinchpostClient(
@@ -249,6 +272,7 @@ export class FinchpostClient {
       storedState,
       regionPrior,
       directoryState,
+      privateResources,
     );
     await Promise.all([client.#time.loadState(), client.#keyEpochMonitor.loadState()]);
     // The timer lets a waiting lookup send its request first. Verification reports an error.
@@ -299,11 +323,7 @@ export class FinchpostClient {
   async lookupRanges(query: Query, signal?: AbortSignal): Promise<AcceptedAnswer> {
     const answer = await this.#searchAnswer(query, 'data', signal);
     this.#lastSource = answer.node;
-    this.#background.trackRefresh(
-      this.#directory
-        .refreshIfDue(this.#searcher.getHomeRegion(), answer.node)
-        .then((isRefreshed) => isRefreshed && this.#updateDirectory()),
-    );
+    this.#refreshDirectoryIfDue(answer.node);
     // The timer lets the caller use the answer first.
     if (this.options.readExternalClocks) setTimeout(() => void this.#time.linkExternalClocks());
     void this.#keyEpochMonitor.checkIfDue(answer.node);
@@ -421,12 +441,32 @@ export class FinchpostClient {
       lastSource: this.#lastSource,
       overtakenCountsByUrl: new Map<string, number>(),
     };
-    return (attempt: Attempt) => runQueryAttempt(context, attempt);
+    const privateFetcher = tree === 'data' ? this.#privateFetcher : undefined;
+    return (attempt: Attempt) =>
+      privateFetcher
+        ? privateFetcher.runAttempt(context, attempt)
+        : runQueryAttempt(context, attempt);
+  }
+
+  #refreshDirectoryIfDue(source: NodeEntry): void {
+    this.#background.trackRefresh(
+      this.#directory
+        .refreshIfDue(this.#searcher.getHomeRegion(), source)
+        .then((isRefreshed) => isRefreshed && this.#updateDirectory()),
+    );
   }
 
   #updateDirectory(): void {
     this.#searcher.setDirectory(this.#directory.getDirectory());
   }
+}
+
+async function loadPrivateResources(hints: HintStore): Promise<PrivateResources> {
+  const [cache, encapsulation] = await Promise.all([
+    GatewayCache.load(hints),
+    import('./oblivious/encapsulation.js'),
+  ]);
+  return { cache, encapsulation };
 }
 
 async function readRegionPrior(
@@ -437,11 +477,15 @@ async function readRegionPrior(
   return findRegionPrior(config, await readTimeZone());
 }
 
-function resolveParameters({ retryDurationMs, parameters }: ClientOptions): PolicyParameters {
+function resolveParameters({
+  retryDurationMs,
+  parameters,
+  privateLookups,
+}: ClientOptions): PolicyParameters {
   if (retryDurationMs !== undefined && !(retryDurationMs >= 0)) {
     throw new RangeError(`retryDurationMs is ${retryDurationMs}, expected at least 0`);
   }
-  return {
+  const direct = {
     ...(IS_BROWSER ? BROWSER_PARAMETERS : DEFAULT_PARAMETERS),
     ...(retryDurationMs !== undefined && {
       unreachableSearchMillis: retryDurationMs,
@@ -449,4 +493,5 @@ function resolveParameters({ retryDurationMs, parameters }: ClientOptions): Poli
     }),
     ...parameters,
   };
+  return privateLookups ? adaptParameters(direct) : direct;
 }

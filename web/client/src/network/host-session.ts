@@ -132,7 +132,9 @@ export class HostSession {
       // undici would queue a POST or a streamed body behind other requests, and can throw while it resumes that queue.
       const overrides = {
         idempotent: true,
-        ...(typeof init.body === 'string' && { body: init.body }),
+        ...((typeof init.body === 'string' || init.body instanceof Uint8Array) && {
+          body: init.body,
+        }),
       };
       const dispatcher = base.compose(
         (dispatch) => (options, handler) =>

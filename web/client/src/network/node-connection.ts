@@ -31,6 +31,17 @@ export class BehindError extends TransportError {
   }
 }
 
+/** A response of status 200. */
+export interface NodeResponse {
+  readonly body: Uint8Array;
+  /** The `Date` header, or NaN. */
+  readonly dateMs: number;
+  /** The `Time-Proof` header, unverified. */
+  readonly timeProof: string | null;
+  /** The reported queue time, or 0. */
+  readonly queueMs: number;
+}
+
 /** A verifier, and the trust roots that lead to it but are not adopted yet. */
 export interface CandidateTrust {
   readonly verifier: Verifier;
@@ -47,6 +58,10 @@ export class NodeConnection {
     private readonly reportProgress?: (type: 'Connected' | 'Progressed') => void,
   ) {}
 
+  get isCancelled(): boolean {
+    return this.signal.aborted;
+  }
+
   async fetchBody(
     path: string,
     parameters: Record<string, string>,
@@ -55,14 +70,14 @@ export class NodeConnection {
     return (await this.fetchResponse(path, parameters, sizeCap)).body;
   }
 
-  /** `dateMs` is the `Date` header, or NaN. `timeProof` is the `Time-Proof` header, unverified. `queueMs` is the reported queue time, or 0. */
+  /** @param content the query parameters, or the body of a POST */
   async fetchResponse(
     path: string,
-    parameters: Record<string, string>,
+    content: Record<string, string> | Uint8Array<ArrayBuffer>,
     sizeCap: number,
-  ): Promise<{ body: Uint8Array; dateMs: number; timeProof: string | null; queueMs: number }> {
-    const encoded = new URLSearchParams(parameters).toString();
-    const isPost = encoded.length > MAX_GET_PARAMETER_LENGTH;
+  ): Promise<NodeResponse> {
+    const encoded = ArrayBuffer.isView(content) ? content : new URLSearchParams(content).toString();
+    const isPost = typeof encoded !== 'string' || encoded.length > MAX_GET_PARAMETER_LENGTH;
     const deadline = new AbortController();
     const timer =
       this.timeoutMs === undefined
@@ -98,9 +113,7 @@ export class NodeConnection {
         return { body, dateMs, timeProof, queueMs };
       }
       if (response.status === 409) throw new BehindError(await readBody(response, MAX_NOTE_LENGTH));
-      const retryAfterMs = 1000 * (Number(response.headers.get('Retry-After')) || 0);
-      const { status } = response;
-      throw new TransportError('unavailable', `HTTP status ${status}`, retryAfterMs, status);
+      throw convertStatus(response);
     } catch (error) {
       const hasTimedOut = deadline.signal.aborted;
       deadline.abort(); // Stops the download of an unread body.
@@ -149,6 +162,11 @@ export class NodeConnection {
       return [await verify(extended.verifier), extended];
     }
   }
+}
+
+export function convertStatus({ status, headers }: Response): TransportError {
+  const retryAfterMs = 1000 * (Number(headers.get('Retry-After')) || 0);
+  return new TransportError('unavailable', `HTTP status ${status}`, retryAfterMs, status);
 }
 
 /** A body without a signed note may be a proxy's block page, so it is no evidence against the node. */

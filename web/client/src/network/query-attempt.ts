@@ -11,10 +11,15 @@ import { type AuthenticAnswer, checkFreshness, MAX_ROOT_AGE_MS } from '../protoc
 import type { Attempt } from '../selection/searcher.js';
 import type { AcceptanceLock } from '../state/acceptance-lock.js';
 import type { TrustStore } from '../state/trust-store.js';
-import type { DeviceClock } from '../time/clock.js';
-import type { TimeSource } from '../time/time-state.js';
+import type { ClockReading, DeviceClock } from '../time/clock.js';
+import type { ServerDate, TimeSource } from '../time/time-state.js';
 import type { AnswerClock, TimeSynchronizer } from '../time/time-synchronizer.js';
-import { BehindError, type CandidateTrust, requireSignedNote } from './node-connection.js';
+import {
+  BehindError,
+  type CandidateTrust,
+  type NodeResponse,
+  requireSignedNote,
+} from './node-connection.js';
 
 const PATHS = { data: '/v1/lookup', directory: '/v1/directory' } as const;
 /** A node that is overtaken this often is slower than the longest retention of the lock. */
@@ -53,6 +58,14 @@ export interface QueryContext {
   readonly lastSource: NodeEntry | undefined;
   /** How often concurrent lookups have overtaken each node's answers in this search. */
   readonly overtakenCountsByUrl: Map<string, number>;
+}
+
+/** An authentic answer whose time and version are still to be checked. */
+export interface VerifiedResponse {
+  readonly answer: AuthenticAnswer;
+  readonly signer: CandidateTrust;
+  readonly date: ServerDate | undefined;
+  readonly verificationMs: number;
 }
 
 /**
@@ -104,34 +117,73 @@ export async function runQueryAttempt(
       continue;
     }
 
-    const { body, dateMs, timeProof } = response;
-    const date = Number.isNaN(dateMs) ? undefined : { dateMs, sent, received: context.clock() };
-    await requireSignedNote(() => readAnswerRoot(new ByteReader(body)));
-    let verificationMs = 0;
-    const [answer, signer] = await connection.verifyWithTrustChain(trust, (verifier) => {
-      const startedMs = performance.now();
-      return verifier
-        .verifyAnswer(body, query, tree, attempt.searchSignal)
-        .finally(() => (verificationMs = performance.now() - startedMs));
-    });
+    const verified = await verifyResponse(context, attempt, response, sent, trust);
     attempt.reportVerified(response.queueMs);
-    if (nonce && timeProof) await time.recordAttachedProof(timeProof, nonce, signer);
-    const clock = await time.awaitClock(
-      { root: answer.root, date, signer, node, connection },
-      context.minTimeSource,
-    );
-    const minVersion = floor?.version ?? 0n;
-    const freshness = await tryAcceptAnswer(context, answer, signer, clock, minVersion, attempt);
-    if (freshness) {
-      const { root, results } = answer;
-      const { version, keyEpoch, timestamp: signedAt } = root;
-      return { ...freshness, version, keyEpoch, signedAt, node, verificationMs, results };
-    }
-    const overtakenCount = (overtakenCountsByUrl.get(node.url) ?? 0) + 1;
-    overtakenCountsByUrl.set(node.url, overtakenCount);
-    if (overtakenCount % MAX_OVERTAKEN_COUNT !== 0) return undefined;
-    throw new TransportError('timeout', `concurrent lookups overtook ${overtakenCount} answers`);
+    const { timeProof } = response;
+    if (nonce && timeProof) await time.recordAttachedProof(timeProof, nonce, verified.signer);
+    return acceptResponse(context, attempt, verified, floor?.version ?? 0n);
   }
+}
+
+/**
+ * Checks the signature and the proof, with the attempt's trust chain if necessary.
+ *
+ * @param convertError applies to the errors of the answer itself
+ */
+export async function verifyResponse(
+  { query, tree, clock, trustStore }: QueryContext,
+  attempt: Attempt,
+  { body, dateMs }: NodeResponse,
+  sent: ClockReading,
+  trust: CandidateTrust = { verifier: trustStore.verifier, chain: [] },
+  convertError = (error: unknown) => error,
+): Promise<VerifiedResponse> {
+  const date = Number.isNaN(dateMs) ? undefined : { dateMs, sent, received: clock() };
+  await requireSignedNote(() => readAnswerRoot(new ByteReader(body)));
+  let verificationMs = 0;
+  const [answer, signer] = await attempt.connection.verifyWithTrustChain(
+    trust,
+    async (verifier) => {
+      const startedMs = performance.now();
+      try {
+        return await verifier.verifyAnswer(body, query, tree, attempt.searchSignal);
+      } catch (error) {
+        throw convertError(error);
+      } finally {
+        verificationMs = performance.now() - startedMs;
+      }
+    },
+  );
+  return { answer, signer, date, verificationMs };
+}
+
+/**
+ * Checks the time and the floor, and raises the floor.
+ *
+ * @returns undefined if a concurrent lookup has overtaken the answer
+ */
+export async function acceptResponse(
+  context: QueryContext,
+  attempt: Attempt,
+  { answer, signer, date, verificationMs }: VerifiedResponse,
+  minVersion: bigint,
+): Promise<AcceptedAnswer | undefined> {
+  const { time, overtakenCountsByUrl } = context;
+  const { node, connection } = attempt;
+  const clock = await time.awaitClock(
+    { root: answer.root, date, signer, node, connection },
+    context.minTimeSource,
+  );
+  const freshness = await tryAcceptAnswer(context, answer, signer, clock, minVersion, attempt);
+  if (freshness) {
+    const { root, results } = answer;
+    const { version, keyEpoch, timestamp: signedAt } = root;
+    return { ...freshness, version, keyEpoch, signedAt, node, verificationMs, results };
+  }
+  const overtakenCount = (overtakenCountsByUrl.get(node.url) ?? 0) + 1;
+  overtakenCountsByUrl.set(node.url, overtakenCount);
+  if (overtakenCount % MAX_OVERTAKEN_COUNT !== 0) return undefined;
+  throw new TransportError('timeout', `concurrent lookups overtook ${overtakenCount} answers`);
 }
 
 /** Returns undefined if `answer` has the requested `minVersion`, but is below the floor by now. */

@@ -97,6 +97,18 @@ export class SelectionPolicy {
     return [...this.#context.table.preferredUrls];
   }
 
+  /** The first of `nodes` that is healthy, or else the one whose penalty ends first. */
+  selectHealthiest<T extends NodeEntry>(nodes: readonly T[]): T {
+    const { nowMillis, table } = this.#context;
+    const getEndMillis = (node: T) => Math.max(table.getHealth(node).penaltyEndMillis, nowMillis);
+    return nodes.reduce((best, node) => (getEndMillis(node) < getEndMillis(best) ? node : best));
+  }
+
+  /** Records the failure of a node to which the client has no connection: the gateway of a private lookup. */
+  recordIndirectFailure(node: NodeEntry, failure: Failure): void {
+    this.#context.table.recordFailure(node, failure, this.#context.nowMillis);
+  }
+
   exportState(): PolicyState {
     const { latency, stallMillis, table } = this.#context;
     return {

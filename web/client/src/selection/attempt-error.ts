@@ -1,4 +1,4 @@
-import { ClockError, TransportError } from '../errors.js';
+import { ClockError, GatewayError, TransportError } from '../errors.js';
 import { createFailure, type Failure } from '../policy/failure.js';
 import { VerificationError } from '../protocol/verification-error.js';
 
@@ -14,14 +14,19 @@ const FORGERY_REASONS = [
 const BUSY_STATUSES = [429, 503];
 
 /** An error that fails one attempt, and not its search. */
-export type AttemptError = TransportError | VerificationError | ClockError;
+export type AttemptError = TransportError | VerificationError | ClockError | GatewayError;
 
 export function isAttemptError(error: unknown): error is AttemptError {
-  return [TransportError, VerificationError, ClockError].some((type) => error instanceof type);
+  return [TransportError, VerificationError, ClockError, GatewayError].some(
+    (type) => error instanceof type,
+  );
 }
 
 export function classifyFailure(error: AttemptError): Failure {
   if (error instanceof ClockError) return createFailure('unjudged');
+  // The relay will serve soon, through another gateway.
+  if (error instanceof GatewayError)
+    return createFailure(classifyFailure(error.fault).kind === 'busy' ? 'busy' : 'behind');
   if (error instanceof VerificationError) {
     return createFailure(FORGERY_REASONS.includes(error.reason) ? 'forged' : 'rejected');
   }

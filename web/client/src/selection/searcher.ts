@@ -1,5 +1,6 @@
-import { type AttemptFailure, LookupError, TransportError } from '../errors.js';
+import { type AttemptFailure, GatewayError, LookupError, TransportError } from '../errors.js';
 import { type FetchFunction, NodeConnection } from '../network/node-connection.js';
+import type { Failure } from '../policy/failure.js';
 import type { NodeDirectory, NodeEntry } from '../policy/node-directory.js';
 import type { SearchAction } from '../policy/policy-action.js';
 import type { PolicyEvent, ProbeEvent } from '../policy/policy-event.js';
@@ -104,6 +105,14 @@ export class Searcher {
 
   getHomeRegion(): string | undefined {
     return this.#policy.getHomeRegion();
+  }
+
+  selectHealthiest<T extends NodeEntry>(nodes: readonly T[]): T {
+    return this.#policy.selectHealthiest(nodes);
+  }
+
+  recordIndirectFailure(node: NodeEntry, failure: Failure): void {
+    this.#policy.recordIndirectFailure(node, failure);
   }
 
   /**
@@ -244,8 +253,9 @@ export class Searcher {
     }
   }
 
-  #reportFailure(search: RunningSearch, node: NodeEntry, { reason, message }: AttemptError): void {
-    const failure: AttemptFailure = { nodeId: node.id, reason, message };
+  #reportFailure(search: RunningSearch, node: NodeEntry, error: AttemptError): void {
+    const nodeId = error instanceof GatewayError ? error.gatewayId : node.id;
+    const failure: AttemptFailure = { nodeId, reason: error.reason, message: error.message };
     search.attemptsByUrl.delete(node.url);
     search.failuresByUrl.set(node.url, failure);
     this.options.onAttemptFailure?.(failure);

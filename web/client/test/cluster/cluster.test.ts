@@ -152,6 +152,46 @@ describe('a TLS cluster with forging mirrors', () => {
   });
 });
 
+it('private lookups find the honest pair among real mirrors, and fail without one', async (context) => {
+  const faulty = 'tamper=1,forge-absence=1';
+  const cluster = await TestCluster.start(
+    RECORDS,
+    '--origins',
+    '1',
+    '--mirrors',
+    '4',
+    '--faulty',
+    faulty,
+    '--tls',
+  );
+  context.after(() => cluster.stop());
+  const paths = new Set<string>();
+  const fetchNode = createNodeFetch(cluster.config);
+  const client = await FinchpostClient.open(cluster.config, {
+    store: new MemoryStateStore(),
+    privateLookups: true,
+    fetch: (url, init) => {
+      paths.add(new URL(url).pathname);
+      return fetchNode(url, init);
+    },
+  });
+  context.after(() => client.close().then(fetchNode.closeConnections));
+
+  const hosts = SCORES.slice(0, 30).map(({ company }) => company);
+  const answers = await Promise.all(hosts.map((host) => client.lookupCompanies([host])));
+  assert.deepEqual(
+    answers.map(({ companies }) => companies[0]?.score),
+    SCORES.slice(0, 30).map(({ value }) => value),
+  );
+  assert.equal(answers[0]?.companies[0]?.reviews.length, 20);
+
+  await cluster.killNodes('mirror');
+  await assert.rejects(
+    client.lookupCompanies(hosts, { reviewLimit: 0, signal: AbortSignal.timeout(3000) }),
+  );
+  assert.ok(!paths.has('/v1/lookup'));
+});
+
 it('a new client is answered by a mirror while the origin is down', async (context) => {
   const cluster = await TestCluster.start(SCORES, '--origins', '1', '--mirrors', '1');
   context.after(() => cluster.stop());

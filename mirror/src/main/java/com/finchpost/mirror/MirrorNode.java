@@ -2,14 +2,13 @@ package com.finchpost.mirror;
 
 import static java.util.Objects.requireNonNullElse;
 
+import com.finchpost.mirror.enrolment.Enroller;
+import com.finchpost.mirror.forward.BatchSender;
+import com.finchpost.mirror.forward.Forwarder;
 import com.finchpost.mirror.forward.HolderExclusions;
 import com.finchpost.mirror.oblivious.Gateway;
 import com.finchpost.mirror.oblivious.GatewayTable;
 import com.finchpost.mirror.oblivious.Relay;
-import com.finchpost.protocol.oblivious.GatewaySecret;
-import com.finchpost.mirror.enrolment.Enroller;
-import com.finchpost.mirror.forward.BatchSender;
-import com.finchpost.mirror.forward.Forwarder;
 import com.finchpost.mirror.peer.DirectoryTracker;
 import com.finchpost.mirror.peer.HolderTable;
 import com.finchpost.mirror.peer.PeerTable;
@@ -26,6 +25,7 @@ import com.finchpost.mirror.time.ProvenClock;
 import com.finchpost.mirror.time.TimeService;
 import com.finchpost.protocol.ReadPaths;
 import com.finchpost.protocol.note.SigningKey;
+import com.finchpost.protocol.oblivious.GatewaySecret;
 import com.finchpost.protocol.time.AcceptedProofs;
 import com.finchpost.protocol.trust.TrustRoot;
 import com.finchpost.protocol.version.SignedRoot;

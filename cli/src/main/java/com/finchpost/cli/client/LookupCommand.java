@@ -73,7 +73,10 @@ public final class LookupCommand extends PrintingCommand implements Callable<Int
     @Option(names = "--counts", description = "Also print the counts by rating and language, as a filter does.")
     private boolean printsCounts;
 
-    @Option(names = "--private", description = "Look up through two mirrors of different operators, so that neither learns both this address and the company. Never falls back to a direct lookup.")
+    @Option(
+            names = "--private",
+            description =
+                    "Look up through two mirrors of different operators, so that neither learns both this address and the company. Never falls back to a direct lookup.")
     private boolean isPrivate;
 
     @Option(names = "--json", description = "Print one JSON object per company.")
@@ -221,7 +224,8 @@ public final class LookupCommand extends PrintingCommand implements Callable<Int
     }
 
     private FinchpostClient buildClient() throws IOException {
-        ClientBuilder builder = FinchpostClient.builder(JsonFiles.readFile(configFile, ClientConfig.class)).privateLookups(isPrivate);
+        ClientBuilder builder = FinchpostClient.builder(JsonFiles.readFile(configFile, ClientConfig.class))
+                .privateLookups(isPrivate);
         if (stateFile != null) {
             builder.stateFile(stateFile);
         }

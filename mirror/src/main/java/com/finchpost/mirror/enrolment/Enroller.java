@@ -3,8 +3,6 @@ package com.finchpost.mirror.enrolment;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
-import com.finchpost.protocol.oblivious.GatewaySecret;
-import java.util.concurrent.TimeUnit;
 import com.finchpost.files.JsonFiles;
 import com.finchpost.mirror.MirrorConfig;
 import com.finchpost.mirror.peer.PeerTable;
@@ -12,6 +10,7 @@ import com.finchpost.protocol.codec.Bytes;
 import com.finchpost.protocol.config.ConfigFormat;
 import com.finchpost.protocol.directory.DirectoryEntry;
 import com.finchpost.protocol.note.SigningKey;
+import com.finchpost.protocol.oblivious.GatewaySecret;
 import com.finchpost.replica.enrolment.EnrolmentRequest;
 import com.finchpost.replica.enrolment.MirrorStatement;
 import com.finchpost.transport.HttpRequest;
@@ -23,6 +22,7 @@ import java.nio.file.Path;
 import java.time.Clock;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -96,7 +96,8 @@ public final class Enroller {
         }
     }
 
-    private DirectoryEntry sendStatement(MirrorStatement statement, List<String> originUrls, @Nullable String invitationSecret)
+    private DirectoryEntry sendStatement(
+            MirrorStatement statement, List<String> originUrls, @Nullable String invitationSecret)
             throws IOException, InterruptedException {
         byte[] body = EnrolmentRequest.sign(
                         statement, config.decodeTrustRoot().policy().networkId(), key, invitationSecret)
@@ -113,7 +114,9 @@ public final class Enroller {
                 }
                 if (response.status() != 429 && response.status() < 500) {
                     String reason = response.getBodyText().strip();
-                    throw reason.contains("gateway_key") ? new GatewayKeyRefusedException(reason) : new RefusedException(reason);
+                    throw reason.contains("gateway_key")
+                            ? new GatewayKeyRefusedException(reason)
+                            : new RefusedException(reason);
                 }
                 failures.add(url + ": " + response.getBodyText().strip());
             } catch (TransportException e) {
@@ -138,7 +141,9 @@ public final class Enroller {
                     Thread.sleep(delayMillis);
                 }
                 long checkedNanos = System.nanoTime();
-                while (keyEpoch == keyEpochSupplier.getAsLong() && usableBytes == usableBytesSupplier.getAsLong() && System.nanoTime() - checkedNanos < RECHECK_INTERVAL_NANOS) {
+                while (keyEpoch == keyEpochSupplier.getAsLong()
+                        && usableBytes == usableBytesSupplier.getAsLong()
+                        && System.nanoTime() - checkedNanos < RECHECK_INTERVAL_NANOS) {
                     Thread.sleep(MIN_RETRY_DELAY_MILLIS);
                 }
             }
@@ -180,7 +185,8 @@ public final class Enroller {
                 usableBytes,
                 config.computeUplinkMbps(),
                 sequence,
-                config.contact(), GatewaySecret.derive(key).getKey().toString());
+                config.contact(),
+                GatewaySecret.derive(key).getKey().toString());
     }
 
     /** A missing or damaged file only causes one more statement. */

@@ -2,7 +2,6 @@ package com.finchpost.mirror.forward;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import java.util.Set;
 import com.finchpost.mirror.peer.Hedger;
 import com.finchpost.mirror.peer.HolderTable;
 import com.finchpost.mirror.peer.Peer;
@@ -24,6 +23,7 @@ import com.finchpost.transport.HttpTransport;
 import com.finchpost.transport.MemoryAccount;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.LongAdder;

@@ -49,7 +49,8 @@ public final class Gateway implements Handler {
     }
 
     /** {@code server} must have the lookup route. */
-    public static void registerRoute(HttpServer server, GatewaySecret secret, HolderExclusions exclusions, GatewayTable gateways) {
+    public static void registerRoute(
+            HttpServer server, GatewaySecret secret, HolderExclusions exclusions, GatewayTable gateways) {
         server.getRouter()
                 .post(
                         PrivateLookup.GATEWAY_PATH,

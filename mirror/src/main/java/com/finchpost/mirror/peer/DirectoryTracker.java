@@ -97,7 +97,8 @@ public final class DirectoryTracker {
                             stored.operator(),
                             stored.shardCount(),
                             stored.shards(),
-                            stored.shield(), stored.gatewayKey()));
+                            stored.shield(),
+                            stored.gatewayKey()));
         }
         // The mirror's own entry determines its status and its origin slots, which need the current directory.
         mirrorsById.remove(peers.getOwnId());

@@ -3,7 +3,6 @@ package com.finchpost.mirror.forward;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.concurrent.CompletableFuture;
 import com.finchpost.mirror.peer.SimulatedFleet;
 import com.finchpost.protocol.codec.Bytes;
 import com.finchpost.protocol.codec.Hash;
@@ -20,6 +19,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -60,7 +60,8 @@ class ForwarderSimulationTest {
 
     @Test
     void relayIsNotAskedForTheSectionOfItsPrivateLookup() {
-        String relayOperator = fleet.addMirror(0, SimulatedFleet.withProbes(true, HONEST)).operator();
+        String relayOperator =
+                fleet.addMirror(0, SimulatedFleet.withProbes(true, HONEST)).operator();
         var lookup = new CompletableFuture<Boolean>();
         var _ = exclusions.runExcluding(QUERY, relayOperator, () -> lookup);
 

@@ -66,7 +66,19 @@ class RelayTest implements HttpTransport {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"own", "same-operator", "offline", "delisted", "old-release", "shield", "origin", "unknown", "gateway.example", "gateway%2F.."})
+    @ValueSource(
+            strings = {
+                "own",
+                "same-operator",
+                "offline",
+                "delisted",
+                "old-release",
+                "shield",
+                "origin",
+                "unknown",
+                "gateway.example",
+                "gateway%2F.."
+            })
     void onlyAnOnlineGatewayOfAnotherOperatorIsContacted(String id) {
         assertRefused(id, 404);
         assertThat(calls).isEmpty();
@@ -143,7 +155,8 @@ class RelayTest implements HttpTransport {
 
     private void assertRefused(String gatewayId, int expectedStatus) {
         assertThatThrownBy(() -> sendRequest(gatewayId, "192.0.2.1"))
-                .isInstanceOfSatisfying(HttpException.class, e -> assertThat(e.getStatus()).isEqualTo(expectedStatus));
+                .isInstanceOfSatisfying(
+                        HttpException.class, e -> assertThat(e.getStatus()).isEqualTo(expectedStatus));
     }
 
     private CompletableFuture<Response> sendRequest(String gatewayId, String clientAddress) {

@@ -1,8 +1,8 @@
 package com.finchpost.mirror.repair;
 
-import com.finchpost.mirror.forward.HolderExclusions;
 import com.finchpost.mirror.forward.BatchSender;
 import com.finchpost.mirror.forward.Forwarder;
+import com.finchpost.mirror.forward.HolderExclusions;
 import com.finchpost.mirror.peer.DirectoryTracker;
 import com.finchpost.mirror.peer.HolderTable;
 import com.finchpost.mirror.peer.PeerTable;

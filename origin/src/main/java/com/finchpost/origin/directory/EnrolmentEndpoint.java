@@ -2,7 +2,6 @@ package com.finchpost.origin.directory;
 
 import static java.util.Objects.requireNonNull;
 
-import com.finchpost.protocol.oblivious.GatewayKey;
 import com.finchpost.origin.apply.ReplicatedState;
 import com.finchpost.origin.config.AdvertisedUrl;
 import com.finchpost.origin.config.OriginConfig;
@@ -16,6 +15,7 @@ import com.finchpost.origin.log.LogFormat;
 import com.finchpost.origin.time.ClusterTime;
 import com.finchpost.protocol.VerificationException;
 import com.finchpost.protocol.directory.DirectoryEntry;
+import com.finchpost.protocol.oblivious.GatewayKey;
 import com.finchpost.replica.enrolment.EnrolmentRequest;
 import com.finchpost.replica.enrolment.MirrorStatement;
 import com.finchpost.server.Handler;
@@ -80,7 +80,10 @@ public final class EnrolmentEndpoint {
         ControlState control = state.requireControl();
         checkUrl(() -> AdvertisedUrl.checkSyntax(statement.url()));
         if (statement.gatewayKey() != null && state.machine().getLogFormat() < LogFormat.GATEWAY_KEYS) {
-            throw new HttpException(409, "gateway_key needs log format " + LogFormat.GATEWAY_KEYS + "; omit it until every origin node is upgraded");
+            throw new HttpException(
+                    409,
+                    "gateway_key needs log format " + LogFormat.GATEWAY_KEYS
+                            + "; omit it until every origin node is upgraded");
         }
 
         // A dry run keeps refused and replayed statements away from the resolver, the planner and the log.

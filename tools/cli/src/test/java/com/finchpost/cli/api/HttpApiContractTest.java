@@ -183,7 +183,12 @@ class HttpApiContractTest {
                 "--config=" + cluster.getNetworkFiles().getClientConfigFile(),
                 "--state=" + directory.resolve("state.json"),
                 DATASET.getCompany(1));
-        runSuccessfully("lookup", "--private", "--config=" + cluster.getNetworkFiles().getClientConfigFile(), "--state=" + directory.resolve("state.json"), DATASET.getCompany(1));
+        runSuccessfully(
+                "lookup",
+                "--private",
+                "--config=" + cluster.getNetworkFiles().getClientConfigFile(),
+                "--state=" + directory.resolve("state.json"),
+                DATASET.getCompany(1));
         String query = findExchange("GET", "/v1/lookup").request().query();
         // One of the two mirrors lacks the shard, and requests a section.
         fetchText("mirror-0", "/v1/lookup?" + query);

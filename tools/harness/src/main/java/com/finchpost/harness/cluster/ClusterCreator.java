@@ -5,7 +5,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
-import com.finchpost.protocol.oblivious.GatewaySecret;
 import com.finchpost.files.DurableFiles;
 import com.finchpost.files.JsonFiles;
 import com.finchpost.harness.fault.Behavior;
@@ -21,6 +20,7 @@ import com.finchpost.protocol.config.ClientConfig;
 import com.finchpost.protocol.directory.DirectoryEntry;
 import com.finchpost.protocol.directory.NodeAddress;
 import com.finchpost.protocol.note.SigningKey;
+import com.finchpost.protocol.oblivious.GatewaySecret;
 import com.finchpost.protocol.trust.TrustRoot;
 import com.finchpost.server.ServerConfig;
 import com.finchpost.server.tls.CertificateAuthority;
@@ -182,7 +182,11 @@ public final class ClusterCreator {
                     isShield
                             ? IntStream.range(0, spec.shardCount).boxed().toList()
                             : requireNonNull(shardsById.get(mirror.id())));
-            entries.add(isShield ? entry.toShield() : entry.withGatewayKey(GatewaySecret.derive(key).getKey().toString()));
+            entries.add(
+                    isShield
+                            ? entry.toShield()
+                            : entry.withGatewayKey(
+                                    GatewaySecret.derive(key).getKey().toString()));
         }
         return entries;
     }

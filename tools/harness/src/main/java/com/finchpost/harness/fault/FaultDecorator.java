@@ -3,9 +3,9 @@ package com.finchpost.harness.fault;
 import static com.finchpost.replica.lookup.SectionHandler.BASE_PARAMETER;
 import static java.util.Objects.requireNonNullElse;
 
-import com.finchpost.protocol.oblivious.PrivateLookup;
 import com.finchpost.protocol.ReadPaths;
 import com.finchpost.protocol.VerificationException;
+import com.finchpost.protocol.oblivious.PrivateLookup;
 import com.finchpost.protocol.proof.Query;
 import com.finchpost.protocol.tree.TreeId;
 import com.finchpost.protocol.version.SignedRoot;
@@ -131,7 +131,8 @@ final class FaultDecorator implements HandlerDecorator {
                                     response.withBody(forgery.forgeAnswer(
                                             response.getBody(), TreeId.DIRECTORY, decodeQuery(request)));
                                 case SectionHandler.PATH -> forgeSection(request, response, forgery);
-                                case ReadPaths.TIME, SectionBatch.PATH, PrivateLookup.RELAY_PATH + "{gateway}" -> FaultyResponses.flipRandomBit(response);
+                                case ReadPaths.TIME, SectionBatch.PATH, PrivateLookup.RELAY_PATH + "{gateway}" ->
+                                    FaultyResponses.flipRandomBit(response);
                                 default -> response;
                             };
                 } catch (VerificationException e) {

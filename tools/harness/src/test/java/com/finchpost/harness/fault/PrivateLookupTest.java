@@ -179,7 +179,9 @@ class PrivateLookupTest {
 
         // The first 7 bytes of a request name the key and the cipher suite.
         assertThat(listExchanges(RELAY_ROUTE).stream()
-                        .flatMap(exchange -> Stream.of(exchange.request().body(), exchange.response().join().getBody()))
+                        .flatMap(exchange -> Stream.of(
+                                exchange.request().body(),
+                                exchange.response().join().getBody()))
                         .flatMap(body -> IntStream.range(0, (body.length - 7) / 16)
                                 .mapToObj(index -> new String(body, 7 + 16 * index, 16, ISO_8859_1))))
                 .hasSizeGreaterThan(1000)
@@ -194,17 +196,28 @@ class PrivateLookupTest {
 
             assertReviews(first, 0);
             assertReviews(client.lookupPage(company, 20, first.cursor()).join(), 20);
-            assertThat(client.lookupCompanies(IntStream.range(0, 64).mapToObj(DATASET::getCompany).toList(), 1).join())
+            assertThat(client.lookupCompanies(
+                                    IntStream.range(0, 64)
+                                            .mapToObj(DATASET::getCompany)
+                                            .toList(),
+                                    1)
+                            .join())
                     .hasSize(64)
                     .allMatch(page -> page.score() != null);
-            assertThat(client.lookupFiltered(company, new ReviewFilter(1, null), 5, null).join().page().reviews())
+            assertThat(client.lookupFiltered(company, new ReviewFilter(1, null), 5, null)
+                            .join()
+                            .page()
+                            .reviews())
                     .hasSize(5)
                     .allMatch(review -> review.value().contains("\"rating\":1,"));
         }
 
         assertThat(listExchanges(RELAY_ROUTE)).allSatisfy(exchange -> {
-            assertThat(Integer.bitCount(exchange.request().body().length - ObliviousExchange.REQUEST_OVERHEAD_BYTES)).isOne();
-            assertThat(Integer.bitCount(exchange.response().join().getContentLength() - ObliviousExchange.RESPONSE_OVERHEAD_BYTES)).isOne();
+            assertThat(Integer.bitCount(exchange.request().body().length - ObliviousExchange.REQUEST_OVERHEAD_BYTES))
+                    .isOne();
+            assertThat(Integer.bitCount(
+                            exchange.response().join().getContentLength() - ObliviousExchange.RESPONSE_OVERHEAD_BYTES))
+                    .isOne();
         });
     }
 
@@ -236,7 +249,10 @@ class PrivateLookupTest {
     void failureOfEveryRelayCausesNoDirectLookup() throws IOException {
         faultsByRoute.put(RELAY_ROUTE, (request, honest) -> switch (request.body()[20] & 3) {
             case 0 -> Response.ofText(404, "no route has this path").toFuture();
-            case 1 -> Response.ofText(307, "").withHeader("location", ReadPaths.LOOKUP).toFuture();
+            case 1 ->
+                Response.ofText(307, "")
+                        .withHeader("location", ReadPaths.LOOKUP)
+                        .toFuture();
             case 2 -> Response.ofRetryAfter(503, 1, "busy").toFuture();
             default -> honest.handle(request).thenApply(FaultyResponses::flipRandomBit);
         });
@@ -251,9 +267,12 @@ class PrivateLookupTest {
             var _ = client.lookupCompany(company, 0).join();
             Response old = listExchanges(ReadPaths.LOOKUP).getFirst().response().join();
             var _ = cluster.writeTransactions(List.of(Transaction.of(Operation.ofPut(company, "score", "new"))));
-            await().atMost(TIMEOUT).until(() -> client.lookupCompany(company, 0).join().score() != null);
+            await().atMost(TIMEOUT)
+                    .until(() -> client.lookupCompany(company, 0).join().score() != null);
             failures.clear();
-            faultsByRoute.put(ReadPaths.LOOKUP, (request, honest) -> failures.size() < 2 ? old.toFuture() : honest.handle(request));
+            faultsByRoute.put(
+                    ReadPaths.LOOKUP,
+                    (request, honest) -> failures.size() < 2 ? old.toFuture() : honest.handle(request));
 
             assertThat(client.lookupCompany(company, 0).join().score()).isEqualTo("new");
         }
@@ -261,13 +280,15 @@ class PrivateLookupTest {
         assertThat(failures)
                 .filteredOn(failure -> failure.getMessage().contains("below the floor"))
                 .isNotEmpty()
-                .allMatch(failure -> failure.getFailure().isTemporary() && failure.getRejection().isEmpty());
+                .allMatch(failure -> failure.getFailure().isTemporary()
+                        && failure.getRejection().isEmpty());
     }
 
     @Test
     void clientThatKnowsOnlyTheOriginFindsAPair() throws IOException {
         ClientConfig config = cluster.getClientConfig();
-        try (FinchpostClient client = createBuilder(config.withNodes(config.origins(), List.of())).build()) {
+        try (FinchpostClient client =
+                createBuilder(config.withNodes(config.origins(), List.of())).build()) {
             assertReviews(client.lookupCompany(DATASET.getCompany(0), 20).join(), 0);
         }
     }
@@ -281,8 +302,11 @@ class PrivateLookupTest {
                 .allSatisfy(exchange -> {
                     String query = exchange.request().getParameter("q");
                     byte[] decodedQuery = query == null ? new byte[0] : BinaryParameters.decode("q", query);
-                    assertThat(new String(decodedQuery, ISO_8859_1)).as(exchange.route()).doesNotContain(name);
-                    assertThat(new String(exchange.request().body(), ISO_8859_1)).doesNotContain(name);
+                    assertThat(new String(decodedQuery, ISO_8859_1))
+                            .as(exchange.route())
+                            .doesNotContain(name);
+                    assertThat(new String(exchange.request().body(), ISO_8859_1))
+                            .doesNotContain(name);
                 });
     }
 
@@ -302,14 +326,17 @@ class PrivateLookupTest {
                 .allMatch(name -> request.getHeader(name) == null);
         assertThat(relayOperator).startsWith("mirror-").isNotEqualTo(exchange.nodeId());
         assertThat(companies)
-                .map(company -> CompanyKeys.createPageQuery(CompanyId.parse(company).partitionHash(), 0))
+                .map(company ->
+                        CompanyKeys.createPageQuery(CompanyId.parse(company).partitionHash(), 0))
                 .map(query -> Bytes.wrap(new PrivateLookup(query, relayOperator).encode()))
                 .contains(Bytes.wrap(plaintext));
     }
 
     private void assertLookupFails() throws IOException {
-        try (FinchpostClient client = createBuilder().retryDuration(Duration.ZERO).build()) {
-            assertThatThrownBy(() -> client.lookupCompany(DATASET.getCompany(0), 20).join())
+        try (FinchpostClient client =
+                createBuilder().retryDuration(Duration.ZERO).build()) {
+            assertThatThrownBy(() ->
+                            client.lookupCompany(DATASET.getCompany(0), 20).join())
                     .hasCauseInstanceOf(SearchFailedException.class);
         }
     }
@@ -323,7 +350,9 @@ class PrivateLookupTest {
     }
 
     private static List<Exchange> listExchanges(String route) {
-        return exchanges.stream().filter(exchange -> exchange.route().equals(route)).toList();
+        return exchanges.stream()
+                .filter(exchange -> exchange.route().equals(route))
+                .toList();
     }
 
     private ClientBuilder createBuilder() {
@@ -335,7 +364,8 @@ class PrivateLookupTest {
         return FinchpostClient.builder(network)
                 .inMemoryState()
                 .privateLookups(true)
-                .transport(network.createTransport(runtime.getEventLoops(), EmulatedAddresses.bindSource(CLIENT_ADDRESS.getHostAddress())))
+                .transport(network.createTransport(
+                        runtime.getEventLoops(), EmulatedAddresses.bindSource(CLIENT_ADDRESS.getHostAddress())))
                 .listener(new AttemptListener() {
                     @Override
                     public void onAttemptFailed(Purpose purpose, NodeAddress node, AttemptException failure) {

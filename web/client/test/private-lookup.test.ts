@@ -1,0 +1,267 @@
+/** Private lookups against in-memory relays, and gateways on the library's own OHTTP server. */
+import assert from 'node:assert/strict';
+import { describe, it, type TestContext } from 'node:test';
+import fc from 'fast-check';
+import { AEAD_AES_128_GCM, CipherSuite, KDF_HKDF_SHA256, KEM_DHKEM_X25519_HKDF_SHA256 } from 'hpke';
+import { KeyConfig, MediaType, OHTTPServer } from 'ohttp-ts';
+import vectors from '../../../test-vectors/private-lookups.json' with { type: 'json' };
+import {
+  type ClientOptions,
+  createCompanyRanges,
+  LookupError,
+  MemoryStateStore,
+  Query,
+} from '../src/index.js';
+import { sealRequest } from '../src/oblivious/encapsulation.js';
+import { rankGateways } from '../src/oblivious/gateway-ranking.js';
+import { createInnerRequest } from '../src/oblivious/private-fetcher.js';
+import {
+  createAddress,
+  createResponse,
+  FakeFleet,
+  type FakeRequest,
+} from './support/fake-fleet.js';
+import { ReferenceTree } from './support/reference-tree.js';
+import { createRecord, createVersion } from './support/test-network.js';
+
+const SUITE = new CipherSuite(KEM_DHKEM_X25519_HKDF_SHA256, KDF_HKDF_SHA256, AEAD_AES_128_GCM);
+const KEY_CONFIG = await KeyConfig.generate(SUITE, 1);
+const GATEWAY_KEY = KeyConfig.serialize(KEY_CONFIG);
+const GATEWAY = new OHTTPServer([KEY_CONFIG]);
+const SCORE = 'score of shop.example';
+
+interface GatewayRequest extends FakeRequest {
+  readonly relayId: string;
+  readonly headers: Headers;
+}
+
+class PrivateFleet extends FakeFleet {
+  readonly gatewayRequests: GatewayRequest[] = [];
+  readonly directory: ReferenceTree;
+  interceptGateway: (request: GatewayRequest) => Response | undefined = () => undefined;
+  interceptRelay: (request: FakeRequest) => Response | undefined = () => undefined;
+
+  /** @param members one mirror each, with the members in which its directory entry differs */
+  constructor(members: readonly object[] = [{}, {}, {}]) {
+    super(members.length);
+    const gatewayKey = Buffer.from(GATEWAY_KEY).toString('base64');
+    const records = this.config.mirrors.map((mirror, index) => {
+      const entry = {
+        ...mirror,
+        status: 'online',
+        operator: mirror.id,
+        gateway_key: gatewayKey,
+        ...members[index],
+      };
+      return createRecord('mirror', `europe/${mirror.id}`, JSON.stringify(entry));
+    });
+    this.directory = new ReferenceTree(records, 0);
+    this.current = createVersion({ directory: this.directory });
+    this.intercept = (request) =>
+      request.path.startsWith('/v1/relay/')
+        ? (this.interceptRelay(request) ?? this.#relayRequest(request))
+        : undefined;
+  }
+
+  /** The test fails if the client ever sends a direct lookup. */
+  async openPrivateClient(context: TestContext, options: Partial<ClientOptions> = {}) {
+    const client = await this.openClient({ privateLookups: true, ...options });
+    context.after(async () => {
+      await client.close();
+      assert.deepEqual(this.listRequests('/v1/lookup'), []);
+    });
+    return client;
+  }
+
+  async #relayRequest({ nodeId, path, init }: FakeRequest): Promise<Response> {
+    const { request, context } = await GATEWAY.decapsulateRequest(
+      new Request('https://gateway.example', {
+        method: 'POST',
+        body: init.body,
+        headers: { 'Content-Type': MediaType.REQUEST },
+      }),
+    );
+    const { pathname, searchParams } = new URL(request.url);
+    const inner = {
+      nodeId: path.replace('/v1/relay/', ''),
+      relayId: nodeId,
+      path: pathname,
+      parameters: searchParams,
+      headers: request.headers,
+      init: {},
+    };
+    this.gatewayRequests.push(inner);
+    return context.encapsulateResponse(this.interceptGateway(inner) ?? this.serveHonestly(inner));
+  }
+}
+
+describe('a private client', { concurrency: true }, () => {
+  it('tells the gateway only the query and the relay, and the relay only a size', async (context) => {
+    const fleet = new PrivateFleet();
+    const client = await fleet.openPrivateClient(context);
+    const scores = [];
+    for (const host of ['shop.example', 'absent.example', 'shop.example'])
+      scores.push((await client.lookupCompanies([host])).companies[0]?.score);
+
+    assert.deepEqual(scores, [SCORE, null, SCORE]);
+    for (const { nodeId, relayId, parameters, headers } of fleet.gatewayRequests) {
+      assert.notEqual(nodeId, relayId);
+      assert.deepEqual([...parameters.keys()], ['q']);
+      assert.deepEqual([...headers], [['finchpost-relay-operator', relayId]]);
+    }
+    const relayed = fleet.requests.filter(({ path }) => path.startsWith('/v1/relay/'));
+    assert.deepEqual(
+      new Set(relayed.map(({ init }) => (init.body as Uint8Array).length)),
+      new Set([567]),
+    );
+  });
+
+  it('reads its gateways once, also across restarts', async (context) => {
+    const fleet = new PrivateFleet([{}, {}]);
+    const options = {
+      store: new MemoryStateStore(),
+      parameters: { coldWidth: 1, raceWidth: 1, minHedgeMillis: 2000 },
+    };
+    const first = await fleet.openPrivateClient(context, options);
+    await first.lookupCompanies(['shop.example']);
+    await first.close();
+    fleet.requests.length = 0;
+
+    await (await fleet.openPrivateClient(context, options)).lookupCompanies(['shop.example']);
+
+    const paths = fleet.requests.map(({ path }) => path).filter((path) => path !== '/v1/time');
+    assert.match(paths[0] ?? '', /^\/v1\/relay\//);
+  });
+
+  for (const [name, members] of Object.entries({
+    'of one operator': { operator: 'alice' },
+    'of release 0.6.0': { gateway_key: undefined },
+    'with an unusable key': { gateway_key: 'AAAA' },
+    'that are offline': { status: 'offline' },
+  })) {
+    it(`fails with two mirrors ${name}`, async (context) => {
+      const fleet = new PrivateFleet([members, members]);
+      const client = await fleet.openPrivateClient(context, { retryDurationMs: 0 });
+
+      await assert.rejects(client.lookupCompanies(['shop.example']), LookupError);
+      assert.deepEqual(fleet.gatewayRequests, []);
+    });
+  }
+
+  it('names a forging gateway, and never asks it again', async (context) => {
+    const fleet = new PrivateFleet([{}, {}, {}, {}]);
+    const parameters = { coldWidth: 1, raceWidth: 1, minHedgeMillis: 2000 };
+    const client = await fleet.openPrivateClient(context, { parameters });
+    const forged = createVersion({ data: new ReferenceTree([], 2) });
+    let forgerId: string | undefined;
+    fleet.interceptGateway = (request) => {
+      forgerId ??= request.nodeId;
+      if (request.nodeId !== forgerId) return undefined;
+      const query = new Query(createCompanyRanges('shop.example', 20));
+      const answer = forged.createAnswer(query).subarray(3 + forged.note.length);
+      return createResponse(fleet.current.wrapProof(answer));
+    };
+
+    assert.equal((await client.lookupCompanies(['shop.example'])).companies[0]?.score, SCORE);
+    fleet.gatewayRequests.length = 0;
+    await client.lookupCompanies(['shop.example']);
+
+    assert.deepEqual(
+      [fleet.failures[0]?.nodeId, fleet.failures[0]?.reason],
+      [forgerId, 'bad_proof'],
+    );
+    assert.ok(fleet.gatewayRequests.every(({ nodeId }) => nodeId !== forgerId));
+  });
+
+  it('retries and then leaves a gateway that is below the floor', async (context) => {
+    const fleet = new PrivateFleet();
+    const client = await fleet.openPrivateClient(context, { parameters: { minHedgeMillis: 2000 } });
+    await client.lookupCompanies(['shop.example']);
+    const old = createVersion({ version: 99 }).createAnswer(
+      new Query(createCompanyRanges('shop.example', 20)),
+    );
+    let oldCount = 2;
+    fleet.interceptGateway = () => (oldCount-- > 0 ? createResponse(old) : undefined);
+
+    assert.equal((await client.lookupCompanies(['shop.example'])).version, 100n);
+    assert.deepEqual(
+      fleet.failures.map(({ reason }) => reason),
+      ['behind'],
+    );
+  });
+
+  it('refuses an expired answer', async (context) => {
+    const fleet = new PrivateFleet();
+    const client = await fleet.openPrivateClient(context, { retryDurationMs: 0 });
+    const expired = createVersion({ timestamp: Date.now() - 301_000 });
+    fleet.interceptGateway = () =>
+      createResponse(expired.createAnswer(new Query(createCompanyRanges('shop.example', 20))));
+
+    await assert.rejects(client.lookupCompanies(['shop.example']), /stale/);
+  });
+
+  it('takes no gateways from an expired directory', async (context) => {
+    const fleet = new PrivateFleet();
+    fleet.current = createVersion({
+      directory: fleet.directory,
+      timestamp: Date.now() - 3_600_000,
+    });
+    const client = await fleet.openPrivateClient(context, { retryDurationMs: 0 });
+
+    await assert.rejects(client.lookupCompanies(['shop.example']), /stale/);
+    assert.deepEqual(fleet.gatewayRequests, []);
+  });
+
+  for (const status of [200, 404, 409, 424, 429]) {
+    it(`sends no direct lookup if every relay makes up a response of status ${status}`, async (context) => {
+      const fleet = new PrivateFleet();
+      const client = await fleet.openPrivateClient(context, { retryDurationMs: 0 });
+      const plain = fleet.current.createAnswer(new Query(createCompanyRanges('shop.example', 20)));
+      fleet.interceptRelay = () => createResponse(plain, status);
+
+      await assert.rejects(client.lookupCompanies(['shop.example']), LookupError);
+    });
+  }
+});
+
+describe('the formats of private lookups', () => {
+  const createRequest = () =>
+    createInnerRequest(new Query(createCompanyRanges(vectors.company, 0)), vectors.relay_operator);
+
+  it('match the shared vectors', async () => {
+    const parseMirror = (key: string) => createAddress(key.split('/')[1] ?? '', key.split('/')[0]);
+    const mirrors = vectors.mirrors.split(' ').map(parseMirror);
+    for (const { relay, day, gateways } of vectors.rankings) {
+      const ranked = rankGateways(parseMirror(relay), mirrors, day);
+      assert.equal(ranked.map(({ id }) => id).join(' '), gateways);
+    }
+    const exchange = await sealRequest(GATEWAY_KEY, createRequest(), 4096);
+    assert.deepEqual(
+      Buffer.from((await GATEWAY.decapsulate(exchange.request)).request),
+      Buffer.concat([Buffer.from(vectors.plaintext, 'base64')], vectors.padded_bytes),
+    );
+  });
+
+  it('reject or bound whatever a gateway encrypts', async () => {
+    const exchange = await sealRequest(GATEWAY_KEY, createRequest(), 4096);
+    const { context } = await GATEWAY.decapsulate(exchange.request);
+    const prefixes = fc.constantFrom(
+      [],
+      [1, 0x40, 200],
+      [1, 0x40, 200, 0],
+      [3, 0x40, 200, 0],
+      [1, 0x40, 100],
+    );
+    await fc.assert(
+      fc.asyncProperty(prefixes, fc.uint8Array({ maxLength: 64 }), async (prefix, bytes) => {
+        const sealed = await context.encryptResponse(Uint8Array.of(...prefix, ...bytes));
+        const body = await exchange.openResponse(sealed).then(
+          (response) => response.arrayBuffer(),
+          (error: unknown) => assert.ok(error instanceof Error),
+        );
+        assert.ok((body?.byteLength ?? 0) <= bytes.length);
+      }),
+      { seed: 1, numRuns: 300 },
+    );
+  });
+});
