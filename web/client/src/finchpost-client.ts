@@ -89,9 +89,9 @@ export interface ClientOptions {
   /**
    * Sends every lookup through a relay and a gateway of different operators, so that neither learns
    * both the client's address and the company. A lookup that finds no such pair fails; it is never
-   * sent directly.
+   * sent directly. A promise lets `open` load the state meanwhile.
    */
-  readonly privateLookups?: boolean;
+  readonly privateLookups?: boolean | Promise<boolean>;
   /** Replaces parameters of the selection policy (docs/client.md). */
   readonly parameters?: Partial<PolicyParameters>;
   readonly fetch?: FetchFunction;
@@ -162,7 +162,8 @@ export class FinchpostClient {
     privateResources: PrivateResources | undefined,
   ) {
     const { clock = readSystemClock, onAttemptFailure } = options;
-    const parameters = resolveParameters(options);
+    const directParameters = resolveParameters(options);
+    const parameters = privateResources ? adaptParameters(directParameters) : directParameters;
     const fetchNode: FetchFunction = (url, init) => (options.fetch ?? fetch)(url, init);
     const { onTrustChange } = options;
     // In a microtask, so that an error of the listener cannot interrupt the adoption.
@@ -260,7 +261,7 @@ export class FinchpostClient {
       TrustStore.open(options.store, trustRoot),
       policyStore.loadState(),
       DirectoryCache.loadState(hints),
-      options.privateLookups ? loadPrivateResources(hints) : undefined,
+      loadPrivateResources(options, hints),
     ]);
     const regionPrior = storedState ? undefined : await readRegionPrior(config, options);
     const client = new FinchpostClient(
@@ -461,7 +462,11 @@ export class FinchpostClient {
   }
 }
 
-async function loadPrivateResources(hints: HintStore): Promise<PrivateResources> {
+async function loadPrivateResources(
+  { privateLookups }: ClientOptions,
+  hints: HintStore,
+): Promise<PrivateResources | undefined> {
+  if (!(await privateLookups)) return undefined;
   const [cache, encapsulation] = await Promise.all([
     GatewayCache.load(hints),
     import('./oblivious/encapsulation.js'),
@@ -477,15 +482,11 @@ async function readRegionPrior(
   return findRegionPrior(config, await readTimeZone());
 }
 
-function resolveParameters({
-  retryDurationMs,
-  parameters,
-  privateLookups,
-}: ClientOptions): PolicyParameters {
+function resolveParameters({ retryDurationMs, parameters }: ClientOptions): PolicyParameters {
   if (retryDurationMs !== undefined && !(retryDurationMs >= 0)) {
     throw new RangeError(`retryDurationMs is ${retryDurationMs}, expected at least 0`);
   }
-  const direct = {
+  return {
     ...(IS_BROWSER ? BROWSER_PARAMETERS : DEFAULT_PARAMETERS),
     ...(retryDurationMs !== undefined && {
       unreachableSearchMillis: retryDurationMs,
@@ -493,5 +494,4 @@ function resolveParameters({
     }),
     ...parameters,
   };
-  return privateLookups ? adaptParameters(direct) : direct;
 }

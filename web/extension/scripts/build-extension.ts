@@ -2,7 +2,7 @@ import { createHash } from 'node:crypto';
 import { mkdir, readdir, readFile, writeFile } from 'node:fs/promises';
 import { basename, dirname, join } from 'node:path';
 import { encodeCompactConfig, parseClientConfig } from '@finchpost/client';
-import { build } from 'esbuild';
+import { build, type Plugin } from 'esbuild';
 import { zipSync } from 'fflate';
 import { checkReviewLinks, type ReviewLinks } from '../src/review-links.js';
 import { getCataloguePath, LOCALES, serializeMessages } from './catalogues.js';
@@ -17,6 +17,17 @@ const PAGE_NAMES = {
   firefox: ['popup', 'consent'],
 };
 const WORKER_NAMES = { chromium: ['background', 'network-worker'], firefox: ['background'] };
+
+const LAZY_ENCAPSULATION_PLUGIN: Plugin = {
+  name: 'load-encapsulation-lazily',
+  setup(build) {
+    build.onResolve({ filter: /\/oblivious\/encapsulation\.js$/ }, ({ kind }) =>
+      kind === 'dynamic-import'
+        ? { path: join(EXTENSION_DIRECTORY, 'src/background/encapsulation-loader.ts') }
+        : undefined,
+    );
+  },
+};
 
 export interface BuildOptions {
   readonly configJson: unknown;
@@ -67,17 +78,19 @@ async function bundleScripts(
     : createHash('sha256').update(config.trust_root).digest('hex');
   const { outputFiles, metafile } = await build({
     absWorkingDir: EXTENSION_DIRECTORY,
-    entryPoints: ['content', ...WORKER_NAMES[browser], ...PAGE_NAMES[browser]].map((name) => ({
-      in: `src/${name}/main.ts`,
-      out: name,
-    })),
+    entryPoints: ['content', 'encapsulation', ...WORKER_NAMES[browser], ...PAGE_NAMES[browser]].map(
+      (name) => ({
+        in: `src/${name}/main.ts`,
+        out: name,
+      }),
+    ),
     outdir: 'dist',
     write: false,
     metafile: true,
     bundle: true,
     minify: options.isRelease,
     target: 'es2023',
-    plugins: [STYLE_PLUGIN],
+    plugins: [STYLE_PLUGIN, LAZY_ENCAPSULATION_PLUGIN],
     define: {
       COMPACT_CONFIG: JSON.stringify(encodeCompactConfig(config)),
       MESSAGES_BY_LOCALE: JSON.stringify(serializeMessages()),

@@ -20,6 +20,10 @@ for (const browser of TARGET_BROWSERS) {
     const readText = (name: string) => new TextDecoder().decode(files[name]);
     assert.ok(readText('background.js').includes(config.verifier_key));
     assert.ok(readText('background.js').includes('https://mirror-2.example'));
+    assert.deepEqual(
+      Object.keys(files).filter((name) => readText(name).includes('HPKE-v1')),
+      ['encapsulation.js'],
+    );
     const manifest = JSON.parse(readText('manifest.json')) as Record<string, unknown>;
     assert.deepEqual(
       [manifest.permissions, manifest.host_permissions, manifest.web_accessible_resources],

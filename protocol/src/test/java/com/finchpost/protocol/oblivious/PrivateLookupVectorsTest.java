@@ -19,18 +19,32 @@ import org.junit.jupiter.api.Test;
 class PrivateLookupVectorsTest {
     record Ranking(String relay, long day, String gateways) {}
 
-    record Vectors(String mirrors, List<Ranking> rankings, String company, String relayOperator, String plaintext, int paddedBytes) {}
+    record Vectors(
+            String mirrors,
+            List<Ranking> rankings,
+            String company,
+            String relayOperator,
+            String plaintext,
+            int paddedBytes) {}
 
     @Test
     void gatewaysAndPlaintextMatchTheVectors() throws IOException {
-        Vectors vectors = Json.decode(Files.readAllBytes(Path.of("../test-vectors/private-lookups.json")), Vectors.class);
-        List<NodeAddress> mirrors = Stream.of(vectors.mirrors().split(" ", -1)).map(PrivateLookupVectorsTest::parseMirror).toList();
-        var lookup = new PrivateLookup(CompanyKeys.createPageQuery(RecordKey.hashPartition(vectors.company()), 0), vectors.relayOperator());
+        Vectors vectors =
+                Json.decode(Files.readAllBytes(Path.of("../test-vectors/private-lookups.json")), Vectors.class);
+        List<NodeAddress> mirrors = Stream.of(vectors.mirrors().split(" ", -1))
+                .map(PrivateLookupVectorsTest::parseMirror)
+                .toList();
+        var lookup = new PrivateLookup(
+                CompanyKeys.createPageQuery(RecordKey.hashPartition(vectors.company()), 0), vectors.relayOperator());
 
-        assertThat(vectors.rankings()).isNotEmpty().allSatisfy(ranking -> assertThat(GatewayRanking.rankGateways(parseMirror(ranking.relay()), mirrors, ranking.day()))
-                .map(NodeAddress::id)
-                .containsExactly(ranking.gateways().split(" ", -1)));
-        assertThat(lookup.encode()).isEqualTo(Arrays.copyOf(Base64.getDecoder().decode(vectors.plaintext()), vectors.paddedBytes()));
+        assertThat(vectors.rankings())
+                .isNotEmpty()
+                .allSatisfy(ranking -> assertThat(
+                                GatewayRanking.rankGateways(parseMirror(ranking.relay()), mirrors, ranking.day()))
+                        .map(NodeAddress::id)
+                        .containsExactly(ranking.gateways().split(" ", -1)));
+        assertThat(lookup.encode())
+                .isEqualTo(Arrays.copyOf(Base64.getDecoder().decode(vectors.plaintext()), vectors.paddedBytes()));
     }
 
     private static NodeAddress parseMirror(String key) {

@@ -17,6 +17,7 @@ import picocli.CommandLine.Command;
             HonestMirrorBenchCommand.class,
             OverloadBenchCommand.class,
             PolicyBenchCommand.class,
+            PrivateBenchCommand.class,
             RepairBenchCommand.class,
             RestoreBenchCommand.class,
             StoreBenchCommand.class,
