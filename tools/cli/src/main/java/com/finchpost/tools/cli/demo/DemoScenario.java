@@ -69,8 +69,23 @@ final class DemoScenario {
                 queryFaultyMirror(mirror, company);
             }
         }
-        output.println("\n5. A rehearsed restore, from the archive alone");
+        output.println("\n5. A private lookup, among the same mirrors");
+        lookupPrivately(company);
+        output.println("\n6. A rehearsed restore, from the archive alone");
         rehearseRestore();
+    }
+
+    private void lookupPrivately(String company) throws IOException {
+        try (FinchpostClient client = FinchpostClient.builder(cluster.getClientConfig())
+                .stateFile(stateFile)
+                .privateLookups(true)
+                .build()) {
+            CompanyPage page =
+                    printPage(client.lookupCompany(company, SHOWN_REVIEW_COUNT).join());
+            output.printf(
+                    "%s relayed it encrypted. Another operator's mirror answered, without seeing this client.%n",
+                    page.servedBy().id());
+        }
     }
 
     private void rehearseRestore() throws IOException {
