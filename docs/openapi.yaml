@@ -249,6 +249,43 @@ paths:
           content: {application/json: {schema: {type: object, required: [log_format], properties: {log_format: {type: integer}}}}}
         4XX: {$ref: '#/components/responses/Refused'}
         5XX: {$ref: '#/components/responses/Unavailable'}
+  /v1/admin/redirects/{company}:
+    get:
+      operationId: getRedirect
+      tags: [origin]
+      summary: Read a company's alias or seller rules
+      security: [token: [moderator]]
+      parameters:
+        - {name: company, in: path, required: true, schema: {type: string}}
+      responses:
+        '200':
+          description: The value of its `redirect` record, if it has one
+          content: {application/json: {schema: {type: object, properties: {value: {type: string}}}}}
+        4XX: {$ref: '#/components/responses/Refused'}
+        5XX: {$ref: '#/components/responses/Unavailable'}
+  /v1/admin/aliases:
+    get:
+      operationId: listAliases
+      tags: [origin]
+      summary: List aliases by ascending partition hash
+      security: [token: [moderator]]
+      parameters:
+        - {name: company, in: query, description: Only aliases with this name or target, schema: {type: string}}
+        - {name: after, in: query, description: The last alias of the previous page, schema: {type: string}}
+      responses:
+        '200':
+          description: At most 5,000 aliases; fewer end the list
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [aliases]
+                properties:
+                  aliases:
+                    type: array
+                    items: {type: object, required: [alias, target], properties: {alias: {type: string}, target: {type: string}}}
+        4XX: {$ref: '#/components/responses/Refused'}
+        5XX: {$ref: '#/components/responses/Unavailable'}
   /v1/admin/removed-keys:
     post:
       operationId: selectRemovedKeys

@@ -64,6 +64,7 @@ that time; [docs/performance.md](../docs/performance.md) has the current ones. [
 - [Storage engine](storage-engine.md)
 - [Bulk import](import.md)
 - [Filters with proofs](filters.md)
+- [Aliases and sellers](aliases-and-sellers.md)
 
 ## The origin
 

@@ -54,6 +54,20 @@ The last two options changed in one step, so their figures are attributed by the
 
 The guess was that structured data would matter most. But WCXB's product pages gained nothing, and the largest gain is on category pages, which seldom declare a product.
 
+## Articles on a shop's site
+
+A header's top-level cart counted on any page, and so on a shop's blog. It now counts on a declared article only beside a product with an offer.
+`experiments/shop-detection` repeats the method; it reproduced the counts above, with one trafilatura page in the other half of the split.
+
+| Pages with a badge | Tuning half, before | After | Other half, before | After |
+|---|---:|---:|---:|---:|
+| Articles | 36 of 1,084 | 14 | 33 of 1,130 | **12** |
+| Products | 152 of 165 | 152 | 104 of 122 | **104** |
+| Collections | 62 of 91 | 62 | 43 of 60 | **42** |
+
+By their URLs, five of the twelve offer a product or a rental, and one is a catalogue (model-labelled). Requiring an offer beside a purchase control too would remove two articles of the tuning half,
+and lose a product and a collection. A page that is recognised only by its cart is now looked up when parsing ends, since the markup of an article can follow the header.
+
 ## Time
 
 One check of a page in the other half, on a shared machine: median 1.1 ms before and 0.9 ms after, p99 10.5 and 16.3 ms. A page with `og:type` `product` still needs one query.

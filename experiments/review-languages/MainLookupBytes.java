@@ -24,21 +24,26 @@ public class MainLookupBytes {
         try (MerkleStore store = MerkleStore.open(directory, StoreOptions.forOrigin(bucketBits));
                 StoreSnapshot snapshot = store.openSnapshot()) {
             System.out.printf(", store %d bytes", store.getDiskUsageBytes());
-            for (boolean hasCounts : new boolean[] {false, true}) {
+            for (String variant : List.of("lookup", "with counts", "with counts and a redirect point", "with counts, from the redirect")) {
                 Random random = new Random(1);
                 long byteCount = 0;
                 for (int index = 0; index < 5000; index++) {
                     int rank = dataset.sampleRank(random);
                     var hash = CompanyHost.hashCompany(index % 4 == 0 ? dataset.getAbsentCompany(rank) : dataset.getCompany(rank));
                     List<KeyRange> ranges = new ArrayList<>(CompanyKeys.createPageQuery(hash, 20).ranges());
-                    if (hasCounts) {
+                    if (variant.endsWith("point")) {
+                        ranges.add(KeyRange.ofPoint(new RecordKey(hash, Bytes.ofUtf8("redirect"))));
+                    } else if (variant.endsWith("redirect")) {
+                        ranges.set(1, new KeyRange(hash, Bytes.ofUtf8("redirect"), ranges.get(1).high(), 20));
+                    }
+                    if (variant.contains("counts")) {
                         ranges.add(KeyRange.ofPoint(new RecordKey(hash, Bytes.wrap(new byte[] {'r', -1, 'c'}))));
                     }
                     Query query = new Query(ranges);
                     byteCount += query.encode().length * 4 / 3
                             + BucketSection.encode(snapshot.prove(TreeId.DATA, hash.getBucketIndex(bucketBits), ranges), query).length;
                 }
-                System.out.printf(", %s %.1f bytes", hasCounts ? "with counts" : "lookup", byteCount / 5000.0);
+                System.out.printf(", %s %.1f bytes", variant, byteCount / 5000.0);
             }
         }
         System.out.println();

@@ -1,20 +1,21 @@
 /** Finchpost's use of the generic records: a company's score and reviews. */
 import { base64urlnopad } from '@scure/base';
-import { decodeUtf8, utf8ToBytes } from './protocol/bytes.js';
-import { normalizeCompanyHost } from './protocol/company-host.js';
+import { compareBytes, decodeUtf8, utf8ToBytes } from './protocol/bytes.js';
 import type { RangeResult } from './protocol/proof-verifier.js';
 import { createPrefixRange, hashPartitionKey, type Range } from './protocol/query.js';
+import { createRedirectRange } from './redirect.js';
 import {
   createSummaryRange,
   decodeSummary,
   findCounts,
   type ReviewCounts,
 } from './review-index.js';
+import { normalizeCompanyName } from './seller-name.js';
 
 export const DEFAULT_REVIEW_LIMIT = 20;
 
 export interface CompanyRecords {
-  /** The normalised host name. */
+  /** The normalised name of the host or seller. */
   readonly company: string;
   /** Null is a proven absence. */
   readonly score: string | null;
@@ -24,11 +25,13 @@ export interface CompanyRecords {
   readonly cursor: Uint8Array | undefined;
   /** Of all the company's reviews. Present only if they were requested and the answer proves them. */
   readonly counts?: ReviewCounts | undefined;
+  /** The value of the company's redirect record, if that was requested and exists. */
+  readonly redirect?: string;
 }
 
-/** @throws RangeError if `input` names no valid company host */
-export function requireCompanyHost(input: string): string {
-  const host = normalizeCompanyHost(input);
+/** @throws RangeError if `input` names no valid host or seller */
+export function requireCompanyName(input: string): string {
+  const host = normalizeCompanyName(input);
   if (host === undefined)
     throw new RangeError(`company ${JSON.stringify(input)} is not a valid host name`);
   return host;
@@ -57,22 +60,57 @@ export function createCompanyRanges(
     : [scoreRange, createPrefixRange(partitionHash, 'review/', reviewLimit, cursor)];
 }
 
+export interface CompanyRequest {
+  readonly ranges: Range[];
+  readonly convertResults: (results: readonly RangeResult[]) => CompanyRecords;
+}
+
 /** The ranges of one company in a batch, and the conversion of their results. */
 export function createCompanyRequest(
   company: string,
   reviewLimit: number,
   cursor: Uint8Array | undefined,
   includeCounts: boolean,
-): { ranges: Range[]; convertResults: (results: readonly RangeResult[]) => CompanyRecords } {
+  includeRedirect = false,
+): CompanyRequest {
   const ranges = createCompanyRanges(company, reviewLimit, cursor);
-  if (!includeCounts)
-    return { ranges, convertResults: (results) => toCompanyRecords(company, results) };
+  const request: CompanyRequest = includeCounts
+    ? {
+        ranges: [...ranges, createSummaryRange(hashPartitionKey(company))],
+        convertResults: (results) => {
+          const page = results.slice(0, -1);
+          const counts = findCounts(decodeSummary(results.at(-1)), cursor ? undefined : page[1]);
+          return { ...toCompanyRecords(company, page), counts };
+        },
+      }
+    : { ranges, convertResults: (results) => toCompanyRecords(company, results) };
+  return includeRedirect ? addRedirect(request, company, cursor ? undefined : ranges[1]) : request;
+}
+
+/**
+ * The redirect record sorts just before the reviews, so `firstPage` is extended to start there. That
+ * adds one byte to the query, and none to the answer of a company without such a record.
+ */
+function addRedirect(
+  { ranges, convertResults }: CompanyRequest,
+  company: string,
+  firstPage: Range | undefined,
+): CompanyRequest {
+  const point = createRedirectRange(company);
+  const index = firstPage ? ranges.indexOf(firstPage) : ranges.length;
   return {
-    ranges: [...ranges, createSummaryRange(hashPartitionKey(company))],
+    ranges: ranges.toSpliced(index, 1, firstPage ? { ...firstPage, low: point.low } : point),
     convertResults: (results) => {
-      const page = results.slice(0, -1);
-      const counts = findCounts(decodeSummary(results.at(-1)), cursor ? undefined : page[1]);
-      return { ...toCompanyRecords(company, page), counts };
+      const { records, cursor } = results[index] as RangeResult;
+      const value = records.find(({ sortKey }) => compareBytes(sortKey, point.low) === 0)?.value;
+      const page = firstPage && {
+        records: records.filter(({ sortKey }) => compareBytes(sortKey, firstPage.low) >= 0),
+        cursor: cursor && compareBytes(cursor, firstPage.low) < 0 ? firstPage.low : cursor,
+      };
+      return {
+        ...convertResults(results.toSpliced(index, 1, ...(page ? [page] : []))),
+        ...(value && { redirect: decodeUtf8(value) }),
+      };
     },
   };
 }

@@ -1,9 +1,10 @@
+import { type AddressAnswer, type AddressOptions, lookupAddress } from './address-lookup.js';
 import {
   type CompanyRecords,
   createCompanyRequest,
   decodeCursor,
   DEFAULT_REVIEW_LIMIT,
-  requireCompanyHost,
+  requireCompanyName,
 } from './company.js';
 import { type ClientConfig, parseClientConfig } from './config.js';
 import type { AttemptFailure } from './errors.js';
@@ -114,6 +115,8 @@ export interface LookupOptions {
   readonly cursor?: Uint8Array | string;
   /** Adds `counts`, for one more record per company and no further request. */
   readonly includeCounts?: boolean;
+  /** Adds `redirect`, which `lookupAddress` follows. On a first page it counts as one of the reviews. */
+  readonly includeRedirect?: boolean;
   readonly signal?: AbortSignal;
 }
 
@@ -281,16 +284,22 @@ export class FinchpostClient {
     return client;
   }
 
-  /** Returns each company's score and a page of its reviews. `companies` are host names or URLs. */
+  /** Returns each company's score and a page of its reviews. No alias or seller rule is followed. */
   async lookupCompanies(
     companies: readonly string[],
     options: LookupOptions = {},
   ): Promise<CompanyAnswer> {
     const { reviewLimit = DEFAULT_REVIEW_LIMIT, signal } = options;
     const cursor = decodeCursor(options.cursor);
-    const hosts = companies.map(requireCompanyHost);
+    const hosts = companies.map(requireCompanyName);
     const requests = hosts.map((host) =>
-      createCompanyRequest(host, reviewLimit, cursor, options.includeCounts ?? false),
+      createCompanyRequest(
+        host,
+        reviewLimit,
+        cursor,
+        options.includeCounts ?? false,
+        options.includeRedirect,
+      ),
     );
     const query = new Query(requests.flatMap(({ ranges }) => ranges));
     const { results, ...metadata } = await this.lookupRanges(query, signal);
@@ -314,11 +323,24 @@ export class FinchpostClient {
       reviewLimit = DEFAULT_REVIEW_LIMIT,
       cursor,
       signal,
-    }: Omit<LookupOptions, 'includeCounts'> = {},
+    }: Omit<LookupOptions, 'includeCounts' | 'includeRedirect'> = {},
   ): Promise<FilteredAnswer> {
-    const host = requireCompanyHost(company);
+    const host = requireCompanyName(company);
     const lookup = new FilteredLookup(host, filter, reviewLimit, decodeCursor(cursor));
     return addJsonConversion(await lookup.fetchPage((query) => this.lookupRanges(query, signal)));
+  }
+
+  /**
+   * Returns a page of the company to which a host name, URL or seller name belongs, from one version
+   * with the aliases and the marketplace's rule that lead to it.
+   */
+  async lookupAddress(
+    address: string,
+    { signal, ...options }: AddressOptions & { readonly signal?: AbortSignal } = {},
+  ): Promise<AddressAnswer> {
+    return addJsonConversion(
+      await lookupAddress(address, options, (query) => this.lookupRanges(query, signal)),
+    );
   }
 
   async lookupRanges(query: Query, signal?: AbortSignal): Promise<AcceptedAnswer> {

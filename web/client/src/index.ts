@@ -1,3 +1,4 @@
+export type { AddressAnswer, AddressOptions } from './address-lookup.js';
 export { type CompanyRecords, createCompanyRanges, DEFAULT_REVIEW_LIMIT } from './company.js';
 export { decodeCompactConfig, encodeCompactConfig } from './compact-config.js';
 export {
@@ -25,7 +26,7 @@ export type { FetchFunction } from './network/node-connection.js';
 export type { AcceptedAnswer, AnswerMetadata } from './network/query-attempt.js';
 export type { NodeEntry } from './policy/node-directory.js';
 export type { PolicyParameters } from './policy/policy-parameters.js';
-export { normalizeCompanyHost } from './protocol/company-host.js';
+export { extractPath, normalizeCompanyHost } from './protocol/company-host.js';
 export type { ProvenRecord, RangeResult } from './protocol/proof-verifier.js';
 export {
   createPrefixRange,
@@ -36,8 +37,10 @@ export {
 } from './protocol/query.js';
 export { type RejectionReason, VerificationError } from './protocol/verification-error.js';
 export { MAX_ROOT_AGE_MS, Verifier } from './protocol/verifier.js';
+export { type Redirects, type Resolution, resolveAddress } from './redirect.js';
 export { findRegionPrior, readSystemTimeZone } from './region/region-prior.js';
 export { countReviews, type ReviewCounts, type ReviewFilter } from './review-index.js';
+export { findSellerId } from './seller-rules.js';
 export { IndexedDbStateStore } from './state/indexed-db-state-store.js';
 export {
   MemoryStateStore,

@@ -15,7 +15,7 @@ async function takeScreenshot(session: ExtensionSession): Promise<void> {
   const popup = await session.openPage(`${CHROMIUM_ORIGIN}/popup.html`);
   await popup.setViewport({ width: 380, height: 540 });
   await popup.emulateMediaFeatures([{ name: 'prefers-color-scheme', value: 'dark' }]);
-  await popup.type('.search input', 'bargain-gadgets.localhost');
+  await popup.type('.search input', 'grand-bazaar.localhost/?seller=mega-deals');
   await popup.click('.search button');
   await popup.waitForSelector('.review');
   const popupImage = await popup.screenshot({ encoding: 'base64' });

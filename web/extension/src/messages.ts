@@ -1,10 +1,30 @@
 /** Messages to the background worker. They travel as JSON, so they hold no bigint or Uint8Array. */
-import type { AttemptFailure, CompanyRecords, ReviewFilter, TimeSource } from '@finchpost/client';
+import type {
+  AttemptFailure,
+  CompanyRecords,
+  Redirects,
+  ReviewFilter,
+  TimeSource,
+} from '@finchpost/client';
 import type { LookupMode } from './settings.js';
 import { waitForTimeout } from './timers.js';
 
 /** Ends a search through a large directory. The next one resumes it. */
 export const LOOKUP_TIMEOUT_MS = 60_000;
+
+/** How a page's address led to its company, if the host that applies has a redirect record. */
+export interface SiteResolution {
+  /** The page's host, or the parent domain whose records apply. */
+  readonly host: string;
+  readonly redirects: Redirects;
+  /** Present if `host`, or the company of which it is an alias, is a marketplace. */
+  readonly marketplace?: {
+    readonly company: string;
+    readonly rules: readonly string[];
+    /** What `rules` find in the page's path. */
+    readonly sellerId: string | undefined;
+  };
+}
 
 /** The start of a page of one company's reviews, other than the first without a filter. */
 export interface PageCursor {
@@ -12,6 +32,7 @@ export interface PageCursor {
   /** Absent for the first page of `filter`. */
   readonly sortKey?: readonly number[];
   readonly filter?: ReviewFilter | undefined;
+  readonly resolution?: SiteResolution;
 }
 
 export interface AnswerVersion {
@@ -20,11 +41,12 @@ export interface AnswerVersion {
 }
 
 /** A score and a page of reviews from one verified answer, and so from one version. */
-export interface SiteAnswer extends Omit<CompanyRecords, 'cursor'>, AnswerVersion {
+export interface SiteAnswer extends Omit<CompanyRecords, 'cursor' | 'redirect'>, AnswerVersion {
   readonly kind: 'verified';
   /** What `reviews` match. `counts` covers all reviews. */
   readonly filter?: ReviewFilter | undefined;
   readonly nextPage?: PageCursor;
+  readonly resolution?: SiteResolution;
   readonly signedAt: number;
   readonly ageMs: number;
 }
@@ -58,6 +80,8 @@ export interface Diagnostics {
 /** Identifies the badge or popup panel that requests a lookup. */
 export interface LookupSource {
   readonly viewId: string;
+  /** The page's path and query. They stay on the device, except for a seller's id. */
+  readonly path?: string | undefined;
   /** The mode in which the badge was created. The popup has none. */
   readonly badgeMode?: LookupMode;
   /**
@@ -67,8 +91,14 @@ export interface LookupSource {
   readonly supersededRecords?: string | undefined;
 }
 
-export function serializeRecords({ company, score, reviews, counts }: SiteAnswer): string {
-  return JSON.stringify([company, score, reviews, counts]);
+export function serializeRecords({
+  company,
+  score,
+  reviews,
+  counts,
+  resolution,
+}: SiteAnswer): string {
+  return JSON.stringify([company, score, reviews, counts, resolution]);
 }
 
 export interface LookupRequest extends LookupSource {

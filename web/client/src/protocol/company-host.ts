@@ -7,9 +7,7 @@ const MAX_HOST_LENGTH = 253;
  * @returns undefined if `input` names no valid company host
  */
 export function normalizeCompanyHost(input: string): string | undefined {
-  const [authority = ''] = trimWhitespace(input)
-    .replace(/^(https?:?[/\\]+|([a-z][a-z0-9+.-]*:)?\/\/)/i, '')
-    .split(/[/\\?#]/, 1);
+  const [authority = ''] = removeScheme(input).split(/[/\\?#]/, 1);
   const unicodeHost = authority.slice(authority.lastIndexOf('@') + 1).replace(/:[0-9]*$/, '');
 
   // The URL parser supplies UTS #46. It would also drop control characters, decode
@@ -37,7 +35,16 @@ export function normalizeCompanyHost(input: string): string | undefined {
   return isValid ? host : undefined;
 }
 
-function trimWhitespace(text: string): string {
+/** Returns the part of a URL after its authority. */
+export function extractPath(input: string): string {
+  return removeScheme(input).replace(/^[^/\\?#]*/, '');
+}
+
+function removeScheme(input: string): string {
+  return trimWhitespace(input).replace(/^(https?:?[/\\]+|([a-z][a-z0-9+.-]*:)?\/\/)/i, '');
+}
+
+export function trimWhitespace(text: string): string {
   let start = 0;
   let end = text.length;
   while (start < end && WHITESPACE.includes(text.charAt(start))) start++;

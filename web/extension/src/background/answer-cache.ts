@@ -5,6 +5,7 @@ import {
   getElapsedMs,
   readSystemClock,
 } from '@finchpost/client';
+import { appliesToPath } from '../site-resolution.js';
 import { lookupSite, type SiteResult } from './site-lookup.js';
 
 const REUSE_DURATION_MS = 60_000;
@@ -34,25 +35,34 @@ export class AnswerCache {
     client: FinchpostClient,
     host: string,
     signal?: AbortSignal,
+    path?: string,
   ): Promise<SiteResult> {
     const entry = this.#entriesByHost.get(host);
-    if (entry && getElapsedMs(entry.acceptedAt, this.clock()) < REUSE_DURATION_MS) {
+    if (
+      entry &&
+      appliesToPath(entry.answer, path) &&
+      getElapsedMs(entry.acceptedAt, this.clock()) < REUSE_DURATION_MS
+    ) {
       const metadata = await client.revalidateAnswer(entry.metadata);
       if (metadata) return { answer: { ...entry.answer, ageMs: metadata.ageMs }, metadata };
     }
     signal?.throwIfAborted();
     const pending = this.#pendingLookupsByHost.get(host);
-    const lookup = pending?.waiterCount ? pending : this.#startLookup(client, host);
+    const lookup = pending?.waiterCount ? pending : this.#startLookup(client, host, path);
     lookup.waiterCount++;
     signal?.addEventListener('abort', () => {
       if (--lookup.waiterCount === 0) lookup.controller.abort();
     });
-    return lookup.result;
+    const result = await lookup.result;
+    // The shared lookup may have been for another seller's page.
+    return appliesToPath(result.answer, path)
+      ? result
+      : lookupSite(client, host, undefined, signal, path);
   }
 
-  #startLookup(client: FinchpostClient, host: string): PendingLookup {
+  #startLookup(client: FinchpostClient, host: string, path: string | undefined): PendingLookup {
     const controller = new AbortController();
-    const result = this.#lookupAndStore(client, host, controller.signal).finally(() => {
+    const result = this.#lookupAndStore(client, host, controller.signal, path).finally(() => {
       if (this.#pendingLookupsByHost.get(host) === lookup) this.#pendingLookupsByHost.delete(host);
     });
     const lookup: PendingLookup = { result, controller, waiterCount: 0 };
@@ -64,9 +74,10 @@ export class AnswerCache {
     client: FinchpostClient,
     host: string,
     signal: AbortSignal,
+    path: string | undefined,
   ): Promise<SiteResult> {
     this.#entriesByHost.delete(host);
-    const result = await lookupSite(client, host, undefined, signal);
+    const result = await lookupSite(client, host, undefined, signal, path);
     const entry = { ...result, acceptedAt: this.clock() };
     this.#entriesByHost.set(host, entry);
     AbortSignal.timeout(REUSE_DURATION_MS).onabort = () => {

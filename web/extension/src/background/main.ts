@@ -21,6 +21,7 @@ import {
   type WorkerRequest,
 } from '../messages.js';
 import { getSiteHiddenSetting, installedTimeZone, lookupMode } from '../settings.js';
+import { extractHost } from '../site-resolution.js';
 import { AnswerCache } from './answer-cache.js';
 import { DiagnosticsLog } from './diagnostics-log.js';
 import { DomainVersions } from './domain-versions.js';
@@ -116,24 +117,26 @@ function getClient(): Promise<FinchpostClient> {
 }
 
 async function handleLookup(request: LookupRequest): Promise<SiteAnswer | SiteFailure> {
-  const { host, page, viewId } = request;
+  const { host, page, path, viewId } = request;
   const startMs = performance.now();
   prepareLookup();
   try {
     const result = await lookups.runLookup(request, async (signal) =>
       page
-        ? lookupSite(await getClient(), host, page, signal)
-        : answerCache.getAnswer(await getClient(), host, signal),
+        ? lookupSite(await getClient(), host, page, signal, path)
+        : answerCache.getAnswer(await getClient(), host, signal, path),
     );
     if (!result) return { kind: 'unavailable', cause: 'consent' };
     const { answer, metadata } = result;
     domainVersions.recordVersion(host, metadata.version);
+    if (answer.resolution)
+      domainVersions.recordVersion(extractHost(answer.company), metadata.version);
     // After the reply, which would wait behind these calls in the browser process.
     setTimeout(() => {
       log.recordAnswer(metadata);
       if (request.supersededRecords === serializeRecords(answer)) return;
       const { keyEpoch, version } = answer;
-      const candidateHosts = listCandidateHosts(host);
+      const candidateHosts = [...new Set([...listCandidateHosts(host), answer.company])];
       void broadcastNotification({ type: 'answer', viewId, candidateHosts, keyEpoch, version });
     });
     return answer;

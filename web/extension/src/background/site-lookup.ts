@@ -1,4 +1,5 @@
 import {
+  type AddressAnswer,
   type AnswerMetadata,
   type CompanyRecords,
   DEFAULT_REVIEW_LIMIT,
@@ -9,8 +10,14 @@ import {
   type ReviewFilter,
 } from '@finchpost/client';
 import { getDomain } from 'tldts';
-import { LOOKUP_TIMEOUT_MS, type PageCursor, type SiteAnswer } from '../messages.js';
+import {
+  LOOKUP_TIMEOUT_MS,
+  type PageCursor,
+  type SiteAnswer,
+  type SiteResolution,
+} from '../messages.js';
 import { coversSubdomains } from '../ui/record-format.js';
+import { describeResolution, lookupUnderParent, resolveRecords } from './redirect-lookup.js';
 
 /** Each candidate needs a score, its counts and at least one review. */
 const MAX_CANDIDATE_COUNT = Math.floor(MAX_RECORD_COUNT / 3);
@@ -39,20 +46,32 @@ export function listCandidateHosts(host: string): string[] {
  * if that parent's score covers subdomains: a platform's tenants are other companies. Every page is
  * requested together with the scores, because the version usually changes between pages. A filter
  * applies to the company that is shown; if that has no index, the result is the unfiltered first page.
+ * An alias, or a marketplace's rule that matches `path`, leads to another company in a further query.
  */
 export async function lookupSite(
   client: FinchpostClient,
   host: string,
   page?: PageCursor,
   signal?: AbortSignal,
+  path = '',
 ): Promise<SiteResult> {
   const options = {
     signal: AbortSignal.any([AbortSignal.timeout(LOOKUP_TIMEOUT_MS), ...(signal ? [signal] : [])]),
     cursor: page?.sortKey && Uint8Array.from(page.sortKey),
   };
   const candidates = listCandidateHosts(host);
-  if (page?.filter && candidates.includes(page.company)) {
-    try {
+  try {
+    if (page?.resolution && candidates.includes(page.resolution.host)) {
+      const answer = await client.lookupAddress(page.resolution.host + path, {
+        ...options,
+        filter: page.filter,
+        includeCounts: true,
+        knownRedirects: page.resolution.redirects,
+      });
+      const isApplicable = answer.company === page.company;
+      return createResolvedResult(host, path, answer, isApplicable, page.filter);
+    }
+    if (page?.filter && candidates.includes(page.company)) {
       const { company, score, reviews, cursor, counts, ...metadata } = await client.lookupFiltered(
         page.company,
         page.filter,
@@ -61,10 +80,10 @@ export async function lookupSite(
       const isApplicable = company === host || coversSubdomains(score);
       const match = isApplicable ? { company, score, reviews, cursor, counts } : undefined;
       return createResult(host, match, metadata, page.filter);
-    } catch (error) {
-      if (!(error instanceof NotIndexedError)) throw error;
-      return lookupSite(client, host, undefined, signal);
     }
+  } catch (error) {
+    if (!(error instanceof NotIndexedError)) throw error;
+    return lookupSite(client, host, undefined, signal, path);
   }
   const { companies, ...metadata } = await client.lookupCompanies(candidates, {
     ...options,
@@ -73,13 +92,44 @@ export async function lookupSite(
       Math.floor(MAX_RECORD_COUNT / candidates.length) - 2,
     ),
     includeCounts: true,
+    includeRedirect: !page,
   });
-  const nearest = companies.find(({ score, reviews }) => score !== null || reviews.length > 0);
-  const isApplicable =
-    nearest &&
-    (nearest.company === host || coversSubdomains(nearest.score)) &&
-    (!page || page.company === nearest.company);
-  return createResult(host, isApplicable ? nearest : undefined, metadata);
+  const nearest = companies.find(
+    ({ score, reviews, cursor, redirect }) =>
+      score !== null || reviews.length > 0 || cursor !== undefined || redirect !== undefined,
+  );
+  if (!nearest) return createResult(host, undefined, metadata);
+  const { company, score, reviews, cursor, counts, redirect } = nearest;
+  const isApplicable = company === host || coversSubdomains(score);
+  const resolved = resolveRecords(nearest, path);
+  // Records that sort before the reviews can displace those that a page or the counts need.
+  const isDisplaced = cursor && (reviews.length === 0 || (redirect !== undefined && !counts));
+  const isAlias = resolved.resolution.owner !== company;
+  if (isAlias || (isApplicable && (resolved.resolution.company !== company || isDisplaced))) {
+    const addressOptions = { ...options, includeCounts: true, knownRedirects: resolved.redirects };
+    if (isAlias && company !== host) {
+      const result = await lookupUnderParent(client, company, path, addressOptions);
+      return createResolvedResult(host, path, result.answer, result.isApplicable);
+    }
+    const answer = await client.lookupAddress(company + path, addressOptions);
+    return createResolvedResult(host, path, answer, true);
+  }
+  return isApplicable && (!page || page.company === company)
+    ? createResult(host, nearest, metadata, undefined, describeResolution(resolved, path))
+    : createResult(host, undefined, metadata);
+}
+
+function createResolvedResult(
+  host: string,
+  path: string,
+  { company, score, reviews, cursor, counts, resolution, redirects, ...metadata }: AddressAnswer,
+  isApplicable: boolean,
+  filter?: ReviewFilter,
+): SiteResult {
+  if (!isApplicable) return createResult(host, undefined, metadata);
+  const match = { company, score, reviews, cursor, counts };
+  const siteResolution = describeResolution({ resolution, redirects }, path);
+  return createResult(host, match, metadata, filter, siteResolution);
 }
 
 function createResult(
@@ -87,6 +137,7 @@ function createResult(
   match: CompanyRecords | undefined,
   metadata: AnswerMetadata,
   filter?: ReviewFilter,
+  resolution?: SiteResolution,
 ): SiteResult {
   const answer: SiteAnswer = {
     kind: 'verified',
@@ -95,7 +146,13 @@ function createResult(
     reviews: match?.reviews ?? [],
     counts: match?.counts,
     filter,
-    nextPage: match?.cursor && { company: match.company, sortKey: [...match.cursor], filter },
+    nextPage: match?.cursor && {
+      company: match.company,
+      sortKey: [...match.cursor],
+      filter,
+      ...(resolution && { resolution }),
+    },
+    ...(resolution && { resolution }),
     keyEpoch: String(metadata.keyEpoch),
     version: String(metadata.version),
     signedAt: metadata.signedAt,

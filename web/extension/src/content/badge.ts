@@ -21,6 +21,7 @@ import {
   createStars,
   setChildren,
 } from '../ui/dom.js';
+import { formatBadgeName } from '../ui/company-format.js';
 import { formatHost } from '../ui/host-format.js';
 import { formatCompactCount, formatDecimal, getMessage, loadMessages } from '../ui/localization.js';
 import { parseScore } from '../ui/record-format.js';
@@ -61,6 +62,7 @@ export class Badge {
       badgeMode: mode,
       renderState: (state) => this.#overlay?.renderState(state),
       isPaused: () => mode === 'on-click' && !this.#overlay?.isOpen,
+      readPath: () => location.pathname + location.search,
     });
     this.#controller.start();
     loadMessages();
@@ -96,6 +98,12 @@ export class Badge {
     const parent = await attachHost(signal, () => this.#replaceOverlay());
     signal.throwIfAborted();
     this.#controller.addVisibilityListener();
+    // Without the Navigation API, the controller's next tick notices another seller's page.
+    (window as { navigation?: EventTarget }).navigation?.addEventListener(
+      'currententrychange',
+      this.#controller.updateView,
+      { signal },
+    );
     if (TARGET_BROWSER === 'firefox') {
       // The page cannot stop the events of the frame's document, but there were none without a frame.
       parent.ownerDocument?.addEventListener('visibilitychange', this.#controller.updateView, {
@@ -246,7 +254,7 @@ class BadgeOverlay {
     // Also while it is closed, so that it never holds a withdrawn answer.
     this.#dialog?.panel.renderState(state);
     const answer = state.kind === 'verified' ? state.answer : undefined;
-    const company = answer?.company ?? this.host;
+    const company = answer ? formatBadgeName(answer) : { name: formatHost(this.host) };
     const buttonKey = JSON.stringify([
       state.kind,
       company,
@@ -264,8 +272,13 @@ class BadgeOverlay {
         { class: 'badge-text' },
         createElement(
           'span',
-          { class: 'badge-company muted' },
-          createElement('bdi', { dir: 'ltr' }, formatHost(company)),
+          { class: 'badge-name muted' },
+          company.role,
+          createElement(
+            'span',
+            { class: 'badge-company' },
+            createElement('bdi', { dir: 'ltr' }, company.name),
+          ),
         ),
         createHiddenLabel(', '),
         createElement('span', { class: 'badge-status' }, ...createStatus(state)),

@@ -15,13 +15,14 @@ import { readOpenGraph, readSubjects } from './structured-data.js';
 export function isShoppingPage(): boolean {
   const pageType = readOpenGraph('og:type') ?? '';
   if (/^(og:)?product/i.test(pageType) || hasPurchaseAction()) return true;
-  const cartLinks = findCartLinks();
-  if (cartLinks.has('top-level')) return true;
 
   // The markup that makes the page an article may not have been parsed yet.
-  if (/^article/i.test(pageType) || document.readyState === 'loading') return false;
+  if (document.readyState === 'loading') return false;
   const subjects = readSubjects();
-  if (subjects.has('article')) return false;
+  const isArticle = /^article/i.test(pageType) || subjects.has('article');
+  // Blog software declares a shop's product pages articles too. A shop's articles have no offer.
+  if (isArticle) return subjects.has('product') && findCartLinks().has('top-level');
+  const cartLinks = findCartLinks();
   const hasOpenGraphPrice = ['product', 'og'].some((prefix) =>
     readOpenGraph(`${prefix}:price:amount`),
   );
@@ -29,6 +30,7 @@ export function isShoppingPage(): boolean {
     subjects.has('product') ||
     subjects.has('store') ||
     hasOpenGraphPrice ||
+    cartLinks.has('top-level') ||
     cartLinks.has('nested') ||
     hasPurchaseButtonClass() ||
     ((cartLinks.has('ambiguous') || hasPurchaseButtonLabel()) && hasPrice())

@@ -1,4 +1,4 @@
-import { normalizeCompanyHost } from '@finchpost/client';
+import { extractPath, normalizeCompanyHost } from '@finchpost/client';
 import { getSiteHiddenSetting } from '../settings.js';
 import { AnswerController } from '../ui/answer-controller.js';
 import { createElement, createIcon } from '../ui/dom.js';
@@ -49,9 +49,18 @@ export class SiteView {
     const host = normalizeCompanyHost(address);
     if (host === undefined) return false;
     this.#input.value = host;
+    const path = extractPath(address);
+    let isPathShown = false;
     this.#controller?.stop();
     this.#controller = new AnswerController(host, {
-      renderState: (state) => panel.renderState(state),
+      renderState: (state) => {
+        panel.renderState(state);
+        if (isPathShown || state.kind !== 'verified') return;
+        // Submitting the form again must lead to the same seller, and not to its marketplace.
+        isPathShown = state.answer.resolution?.marketplace?.sellerId !== undefined;
+        if (isPathShown && this.#input.value === host) this.#input.value = host + path;
+      },
+      readPath: () => path,
     });
     const panel = new ReviewPanel(this.#controller, createBadgeSetting(host));
     this.#result.replaceChildren(panel.element);

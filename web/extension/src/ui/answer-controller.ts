@@ -18,6 +18,7 @@ import {
   type SiteFailure,
 } from '../messages.js';
 import type { LookupMode } from '../settings.js';
+import { appliesToPath } from '../site-resolution.js';
 import { startInterval } from '../timers.js';
 
 const TICK_MS = 1000;
@@ -48,6 +49,8 @@ export interface AnswerView {
   renderState(state: ViewState): void;
   /** While true, only the user's actions cause lookups. */
   isPaused?(): boolean;
+  /** The page's current path and query, by which a marketplace's rules find a seller. */
+  readPath?(): string;
 }
 
 export interface ControllerEnvironment {
@@ -157,9 +160,10 @@ export class AnswerController {
   }
 
   applyFilter(filter: ReviewFilter): void {
-    const company = this.#current?.answer.company;
+    const { company, resolution } = this.#current?.answer ?? {};
     const isEmpty = filter.rating === undefined && filter.language === undefined;
-    if (company !== undefined) this.#showPage(isEmpty ? [] : [{ company, filter }]);
+    if (company !== undefined)
+      this.#showPage(isEmpty ? [] : [{ company, filter, ...(resolution && { resolution }) }]);
   }
 
   retryLookup(): void {
@@ -181,6 +185,12 @@ export class AnswerController {
       this.#floorInterruptionCount = ++this.#interruptionCount;
     this.#lastUpdateMs = now.monotonicMs;
 
+    if (this.#current && !appliesToPath(this.#current.answer, this.view.readPath?.())) {
+      // The page has moved to another seller without loading a new document.
+      this.#pages = [];
+      this.#pendingRequest = undefined;
+      this.#discardAnswer();
+    }
     const current = this.#current;
     const ageMs = current ? computeAgeMs(current.answer, current.sentAt, now) : Infinity;
     if (current && haveClocksDiverged(current.sentAt, now)) {
@@ -238,7 +248,11 @@ export class AnswerController {
     const interruptionCount = this.#interruptionCount;
     this.#isRevalidating = true;
     const { keyEpoch, version } = current.answer;
-    const host = current.interruptionCount < this.#floorInterruptionCount ? undefined : this.host;
+    // Views on other domains can show the company of an alias too.
+    const needsFloor =
+      current.interruptionCount < this.#floorInterruptionCount ||
+      current.answer.resolution?.redirects.some(([, value]) => value.startsWith('alias '));
+    const host = needsFloor ? undefined : this.host;
     const isValid = await this.environment.requestRevalidation({ keyEpoch, version, host });
     this.#isRevalidating = false;
     if (current === this.#current) {
@@ -252,7 +266,9 @@ export class AnswerController {
     const answer = this.#current?.answer;
     // A hidden tab revalidates its answer when it returns.
     if (!answer || viewId === this.#viewId || this.environment.document.hidden) return;
-    const coversHost = candidateHosts.some((host) => `.${this.host}`.endsWith(`.${host}`));
+    const coversHost = candidateHosts.some(
+      (host) => host === answer.company || `.${this.host}`.endsWith(`.${host}`),
+    );
     const isNewerVersion = coversHost && BigInt(version) > BigInt(answer.version);
     if (!isNewerVersion && BigInt(keyEpoch) <= BigInt(answer.keyEpoch)) return;
     this.#supersededRecords = serializeRecords(answer);
@@ -268,7 +284,12 @@ export class AnswerController {
     const response = await this.environment.requestLookup(
       this.host,
       pages.at(-1),
-      { viewId: this.#viewId, badgeMode: this.view.badgeMode, supersededRecords },
+      {
+        viewId: this.#viewId,
+        path: this.view.readPath?.(),
+        badgeMode: this.view.badgeMode,
+        supersededRecords,
+      },
       this.#stopController.signal,
     );
     if (request !== this.#pendingRequest) return;

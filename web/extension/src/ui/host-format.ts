@@ -8,10 +8,14 @@ export function formatHost(host: string): string {
   return host.split('.').map(formatLabel).join('.');
 }
 
+export function mixesConfusableScripts(text: string): boolean {
+  return CONFUSABLE_SCRIPTS.filter((script) => script.test(text)).length > 1;
+}
+
 function formatLabel(label: string): string {
   try {
     const text = punycode.toUnicode(label);
-    return CONFUSABLE_SCRIPTS.filter((script) => script.test(text)).length > 1 ? label : text;
+    return mixesConfusableScripts(text) ? label : text;
   } catch {
     return label;
   }

@@ -2,6 +2,7 @@ import { serializeRecords, type SiteAnswer, type SiteFailure } from '../messages
 import { expandTemplate } from '../review-links.js';
 import { waitForTimeout } from '../timers.js';
 import { type AnswerController, isAbsence, type ViewState } from './answer-controller.js';
+import { explainResolution, formatCompany } from './company-format.js';
 import {
   createButton,
   createElement,
@@ -12,7 +13,6 @@ import {
   setChildren,
 } from './dom.js';
 import { createFilterControls } from './filter-controls.js';
-import { formatHost } from './host-format.js';
 import {
   formatDate,
   formatDecimal,
@@ -118,7 +118,8 @@ export class ReviewPanel {
       this.#renderNotice(
         'comment',
         getMessage('noReviews'),
-        getMessage('absenceDetails', { host: formatHost(state.answer.company) }),
+        getMessage('absenceDetails', { host: formatCompany(state.answer.company) }),
+        createResolutionNote(state.answer),
         createWriteLink(state.answer.company),
       );
     } else {
@@ -126,7 +127,12 @@ export class ReviewPanel {
     }
   }
 
-  #renderNotice(icon: IconName, title: string, text: string, action?: Node): void {
+  #renderNotice(
+    icon: IconName,
+    title: string,
+    text: string,
+    ...details: (Node | undefined)[]
+  ): void {
     setChildren(
       this.#content,
       createElement(
@@ -135,7 +141,7 @@ export class ReviewPanel {
         createIcon(icon),
         createElement('h2', {}, title),
         createElement('p', {}, text),
-        action,
+        ...details,
       ),
     );
     this.#announcement.textContent = title;
@@ -166,6 +172,7 @@ export class ReviewPanel {
     setChildren(
       this.#content,
       createSummary(answer),
+      createResolutionNote(answer),
       warning && createWarning(warning),
       counts &&
         createFilterControls(counts, filter ?? {}, (changed) => controller.applyFilter(changed)),
@@ -205,7 +212,7 @@ function formatSignatureAge(ageMs: number): string {
 
 function createSummary({ company, score }: SiteAnswer): HTMLElement {
   const { name, rating, reviewCount, text } = parseScore(score);
-  const hostName = formatHost(company);
+  const hostName = formatCompany(company);
   return createElement(
     'div',
     { class: 'summary' },
@@ -215,7 +222,9 @@ function createSummary({ company, score }: SiteAnswer): HTMLElement {
       createElement('h2', { dir: 'auto' }, name ?? hostName),
       name && createElement('p', { class: 'muted' }, hostName),
       // Only this form tells two names apart that look alike.
-      hostName !== company && createElement('p', { class: 'muted' }, company),
+      hostName !== company &&
+        /xn--|%/.test(company) &&
+        createElement('p', { class: 'muted' }, company),
       text && createElement('p', { dir: 'auto' }, text),
       createWriteLink(company),
     ),
@@ -229,6 +238,11 @@ function createSummary({ company, score }: SiteAnswer): HTMLElement {
           createElement('span', { class: 'muted' }, formatPlural('reviewCount', reviewCount)),
       ),
   );
+}
+
+function createResolutionNote(answer: SiteAnswer): HTMLElement | undefined {
+  const text = explainResolution(answer);
+  return text ? createElement('p', { class: 'resolution-note muted' }, text) : undefined;
 }
 
 function createWriteLink(company: string): HTMLElement | undefined {

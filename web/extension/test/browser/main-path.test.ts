@@ -37,11 +37,12 @@ describe('the extension', () => {
         await setTimeout(DETECTION_TIMEOUT_MS); // The requests that follow consent end.
         const requestCount = proxy.requests.length;
         const page = await session.openPage(session.getShopUrl('daily-gazette'));
+        await page.$eval('header a', (link) => link.setAttribute('href', '/cart'));
         await setTimeout(DETECTION_TIMEOUT_MS);
         assert.equal(await page.$(SHADOW_HOST_SELECTOR), null);
         assert.equal(proxy.requests.length, requestCount);
         await page.evaluate(() => {
-          document.querySelector('header a')?.setAttribute('href', '/cart');
+          document.querySelector('meta[property="og:type"]')?.setAttribute('content', 'website');
           document.title = 'Shop';
         });
         await (await BadgeDriver.attach(page)).waitUntilVerified();
@@ -157,7 +158,7 @@ describe('the extension', () => {
           await session.openVerifiedShop(name, createPagePath('<button name="add-to-cart">'));
         const query = Buffer.from(
           new Query(
-            createCompanyRequest('second-visit.localhost', 20, undefined, true).ranges,
+            createCompanyRequest('second-visit.localhost', 20, undefined, true, true).ranges,
           ).toBytes(),
         );
         assert.match(

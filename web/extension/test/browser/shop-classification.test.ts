@@ -10,6 +10,8 @@ const ARTICLE = '<meta property="og:type" content="article">';
 const createHeaderLink = (href: string) => `<header><a href="${href}">Link</a></header>`;
 
 const SHOP_PAGES = {
+  'a product that is declared an article too': `${ARTICLE}${createHeaderLink('/cart')}
+    <script type="application/ld+json">{"@type":"Product","offers":{}}</script>`,
   'Open Graph in a name attribute': '<meta name="og:type" content="og:product">',
   'an Open Graph price': '<meta property="og:price:amount" content="9">',
   'JSON-LD with a character set':
@@ -30,6 +32,9 @@ const SHOP_PAGES = {
 };
 
 const OTHER_PAGES = {
+  "an article under its shop's header": ARTICLE + createHeaderLink('/cart'),
+  'an article that is declared after the header': `${createHeaderLink('/cart')}
+    <script type="application/ld+json">{"@type":"BlogPosting"}</script>`,
   'an article with a nested cart route': ARTICLE + createHeaderLink('/topics/cart'),
   'an article with a product widget': `${ARTICLE}<p>$9</p><button class="add-to-cart">Buy</button>`,
   'an article in RDFa about a product':
@@ -71,6 +76,17 @@ for (const [name, html] of Object.entries(SHOP_PAGES))
 
 for (const [name, html] of Object.entries(OTHER_PAGES))
   it(`no shop: ${name}`, async () => assert.equal(await classifyPage(html), false));
+
+it(
+  "no shop: an undeclared article under its shop's header",
+  { todo: 'it has the markup of a category page' },
+  async () => {
+    assert.equal(
+      await classifyPage(`${createHeaderLink('/cart')}<h1>The history of coffee</h1>`),
+      false,
+    );
+  },
+);
 
 it('no shop: a breadcrumb to a directory named cart', async () => {
   const html = createHeaderLink('/source/cart');

@@ -55,7 +55,7 @@ export class MirrorProxy {
 
   /** Counts the lookups of the first page of `company`, which must have no parent domain. */
   countLookups(company: string): number {
-    const { ranges } = createCompanyRequest(company, DEFAULT_REVIEW_LIMIT, undefined, true);
+    const { ranges } = createCompanyRequest(company, DEFAULT_REVIEW_LIMIT, undefined, true, true);
     const query = new Query(ranges).toBytes();
     const parameter = `q=${Buffer.from(query).toString('base64url')}`;
     return this.lookups.filter(({ url }) => url?.includes(parameter)).length;

@@ -10,12 +10,14 @@ import com.finchpost.cli.dashboard.DashboardCommand;
 import com.finchpost.cli.mirror.MirrorCommand;
 import com.finchpost.cli.mirror.ShieldCommand;
 import com.finchpost.cli.operator.AdminCommand;
+import com.finchpost.cli.operator.AliasCommand;
 import com.finchpost.cli.operator.ArchiveCommand;
 import com.finchpost.cli.operator.AuditCommand;
 import com.finchpost.cli.operator.BackupCommand;
 import com.finchpost.cli.operator.DiffCommand;
 import com.finchpost.cli.operator.ExportCommand;
 import com.finchpost.cli.operator.KeysCommand;
+import com.finchpost.cli.operator.MarketplaceCommand;
 import com.finchpost.cli.operator.NetworkCommand;
 import com.finchpost.cli.operator.OriginCommand;
 import com.finchpost.cli.operator.RestoreCommand;
@@ -63,6 +65,8 @@ public final class FinchpostCommand {
             ArchiveCommand.class,
             RestoreCommand.class,
             ReviewCommand.class,
+            AliasCommand.class,
+            MarketplaceCommand.class,
             AuditCommand.class,
             ExportCommand.class,
             DiffCommand.class,

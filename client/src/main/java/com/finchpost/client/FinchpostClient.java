@@ -27,6 +27,7 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
@@ -133,7 +134,7 @@ public final class FinchpostClient implements Closeable {
         return new ClientBuilder(network);
     }
 
-    /** Looks up the score and the newest {@code reviewCount} reviews (0 to 127) of a host name or URL. */
+    /** Looks up the score and the newest {@code reviewCount} reviews (0 to 127) of exactly one company: no alias or rule is followed. */
     public CompletableFuture<CompanyPage> lookupCompany(String company, int reviewCount) {
         return lookupPage(company, reviewCount, null);
     }
@@ -161,6 +162,32 @@ public final class FinchpostClient implements Closeable {
             String company, ReviewFilter filter, int reviewCount, @Nullable Bytes cursor) {
         FilteredLookup lookup = new FilteredLookup(company, filter, reviewCount, cursor);
         return startLookup(() -> lookup.fetchPage(query -> runSearch(TreeId.DATA, query)));
+    }
+
+    /**
+     * Looks up host names, URLs or seller names, and follows aliases and marketplaces' rules. Each page is at one version with
+     * the records that lead to it, and later pages have no lower version. {@code reviewCount} is 0 to 124.
+     */
+    public CompletableFuture<List<ResolvedPage>> lookupAddresses(List<String> addresses, int reviewCount) {
+        AddressLookup lookup = new AddressLookup(addresses, null, reviewCount, null, Map.of());
+        return startLookup(() -> lookup.fetchPages(query -> runSearch(TreeId.DATA, query)));
+    }
+
+    /**
+     * Like {@link #lookupAddresses}, for one address. With a {@code filter}, also {@link ReviewFilter#ALL}, the page is that of
+     * {@link #lookupFiltered}, with at most 61 reviews.
+     *
+     * @param knownRedirects an earlier page's {@link ResolvedPage#redirects}, which saves a round trip, or an empty map
+     */
+    public CompletableFuture<ResolvedPage> lookupAddress(
+            String address,
+            @Nullable ReviewFilter filter,
+            int reviewCount,
+            @Nullable Bytes cursor,
+            Map<String, String> knownRedirects) {
+        AddressLookup lookup = new AddressLookup(List.of(address), filter, reviewCount, cursor, knownRedirects);
+        return startLookup(
+                () -> lookup.fetchPages(query -> runSearch(TreeId.DATA, query)).getFirst());
     }
 
     /** Evaluates any query on the data tree or the directory tree. */

@@ -133,6 +133,25 @@ class FilteredLookupTest {
         assertThat(unfiltered.counts()).isNull();
     }
 
+    /** Expected failure: the page should complete. */
+    @Test
+    void filteredPageFailsWhileAMatchingReviewArrivesAfterEachQuery() {
+        putReviews(50);
+        writeIndex(null);
+        queryListener = () -> {
+            putReview("review/0" + (999 - queryCount), new ReviewFacets(1, "en"));
+            writeIndex(null);
+        };
+
+        assertThatThrownBy(() -> fetchPage(ONE_STAR, 1, null)).hasMessageContaining("each two of 400 queries");
+    }
+
+    /** Expected failure: Filipino has only a three-letter code, and should be a filter too. */
+    @Test
+    void languageWithoutATwoLetterCodeCannotBeFiltered() {
+        assertThatThrownBy(() -> new ReviewFilter(null, "fil")).hasMessageContaining("two-letter code");
+    }
+
     @Test
     void indexThatNamesAnAbsentReviewIsAnError() {
         putReviews(50);

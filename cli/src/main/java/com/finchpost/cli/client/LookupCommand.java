@@ -5,12 +5,14 @@ import static com.google.common.base.Preconditions.checkArgument;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.finchpost.cli.terminal.PrintingCommand;
 import com.finchpost.cli.terminal.TerminalText;
+import com.finchpost.client.AddressLookup;
 import com.finchpost.client.ClientBuilder;
 import com.finchpost.client.CompanyPage;
 import com.finchpost.client.FilteredLookup;
 import com.finchpost.client.FilteredPage;
 import com.finchpost.client.FinchpostClient;
 import com.finchpost.client.NotIndexedException;
+import com.finchpost.client.ResolvedPage;
 import com.finchpost.client.selection.AttemptException;
 import com.finchpost.client.selection.AttemptListener;
 import com.finchpost.client.time.TimeSource;
@@ -18,6 +20,7 @@ import com.finchpost.files.JsonFiles;
 import com.finchpost.protocol.Limits;
 import com.finchpost.protocol.codec.Bytes;
 import com.finchpost.protocol.codec.Json;
+import com.finchpost.protocol.company.CompanyHost;
 import com.finchpost.protocol.company.CompanyId;
 import com.finchpost.protocol.company.CompanyKeys;
 import com.finchpost.protocol.config.ClientConfig;
@@ -25,6 +28,7 @@ import com.finchpost.protocol.directory.NodeAddress;
 import com.finchpost.protocol.index.ReviewCounts;
 import com.finchpost.protocol.index.ReviewFilter;
 import com.finchpost.protocol.proof.RangeResult;
+import com.finchpost.protocol.redirect.Resolution;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
 import java.io.IOException;
@@ -97,10 +101,14 @@ public final class LookupCommand extends PrintingCommand implements Callable<Int
     @Option(names = "--verbose", description = "Report each attempt on standard error.")
     private boolean verbose;
 
-    @Parameters(arity = "1..*", paramLabel = "COMPANY", description = "A host name or URL.")
+    @Parameters(
+            arity = "1..*",
+            paramLabel = "COMPANY",
+            description = "A host name, a URL, or a seller as MARKETPLACE~ID. Aliases and seller pages are followed.")
     private List<String> companies;
 
-    /** A line of {@code --json}. {@code truncated} appears only if the byte cap ended the page early. */
+    /** A line of {@code --json}. {@code truncated} appears only if the byte cap ended the page early, {@code requested} if
+     * an alias or rule led to another company, and {@code seller} if a rule matched. */
     record PageLine(
             String company,
             long version,
@@ -109,7 +117,9 @@ public final class LookupCommand extends PrintingCommand implements Callable<Int
             List<CompanyPage.Review> reviews,
             @Nullable Boolean truncated,
             String timeSource,
-            @Nullable CountsLine counts) {}
+            @Nullable CountsLine counts,
+            @Nullable String requested,
+            @Nullable String seller) {}
 
     /** All of a company's reviews, by language and for 1 to 5 stars. {@code matching} applies the filter. */
     record CountsLine(int total, int matching, List<Integer> ratings, Map<String, Integer> languages) {
@@ -133,16 +143,13 @@ public final class LookupCommand extends PrintingCommand implements Callable<Int
                 reviewCount,
                 maxReviewCount);
         Bytes cursor = parseCursor();
-        List<String> hosts = companies.stream()
-                .map(company -> CompanyId.parse(company).toString())
-                .toList();
-        int batchSize = Math.min(CompanyKeys.MAX_BATCH_COMPANIES, Limits.MAX_QUERY_RECORDS / (1 + reviewCount));
+        companies.forEach(CompanyId::parse);
         try (FinchpostClient client = buildClient()) {
             if (usesIndex) {
-                return printFilteredPages(client, hosts, filter, cursor);
+                return printFilteredPages(client, filter, cursor);
             }
-            List<List<String>> batches = Lists.partition(hosts, batchSize);
-            Queue<CompletableFuture<List<CompanyPage>>> pending = new ArrayDeque<>();
+            List<List<String>> batches = Lists.partition(companies, AddressLookup.computeBatchSize(reviewCount));
+            Queue<CompletableFuture<List<ResolvedPage>>> pending = new ArrayDeque<>();
             long printedVersion = 0;
             for (int index = 0; index < batches.size(); index++) {
                 // The first batch runs alone, so that only one search selects a node.
@@ -150,21 +157,22 @@ public final class LookupCommand extends PrintingCommand implements Callable<Int
                 while (index + pending.size() < endIndex) {
                     pending.add(lookupBatch(client, batches.get(index + pending.size()), cursor));
                 }
-                List<CompanyPage> pages = pending.remove().join();
-                while (!pages.isEmpty()) {
+                List<ResolvedPage> pages = pending.remove().join();
+                for (List<String> addresses = batches.get(index);
+                        !addresses.isEmpty();
+                        addresses = addresses.subList(1, addresses.size())) {
                     // Batches complete in any order, and a truncated page is repeated at a later version.
-                    if (pages.getFirst().version() < printedVersion) {
-                        pages = lookupBatch(client, Lists.transform(pages, CompanyPage::company), cursor)
-                                .join();
+                    if (pages.getFirst().page().version() < printedVersion) {
+                        pages = lookupBatch(client, addresses, cursor).join();
                     }
-                    CompanyPage page = pages.getFirst();
-                    if (isTruncated(page)) {
+                    ResolvedPage result = pages.getFirst();
+                    if (isTruncated(result.page())) {
                         // The byte cap grows with the limit, so the largest limit fits the most oversized reviews.
-                        page = client.lookupPage(page.company(), MAX_REVIEW_COUNT, cursor)
+                        result = lookupAddress(client, addresses.getFirst(), null, MAX_REVIEW_COUNT, cursor)
                                 .join();
                     }
-                    printPage(page, null);
-                    printedVersion = page.version();
+                    printPage(result, null);
+                    printedVersion = result.page().version();
                     pages = pages.subList(1, pages.size());
                 }
             }
@@ -178,17 +186,17 @@ public final class LookupCommand extends PrintingCommand implements Callable<Int
     }
 
     /** Returns the exit status. A company without an index is reported, and does not hide the others. */
-    private int printFilteredPages(
-            FinchpostClient client, List<String> hosts, ReviewFilter filter, @Nullable Bytes cursor) {
+    private int printFilteredPages(FinchpostClient client, ReviewFilter filter, @Nullable Bytes cursor) {
         int status = 0;
-        for (String host : hosts) {
+        for (String address : companies) {
             try {
-                FilteredPage result =
-                        client.lookupFiltered(host, filter, reviewCount, cursor).join();
+                ResolvedPage result = lookupAddress(client, address, filter, reviewCount, cursor)
+                        .join();
                 ReviewCounts counts = result.counts();
-                printPage(result.page(), counts == null ? null : CountsLine.of(counts, filter));
+                printPage(result, counts == null ? null : CountsLine.of(counts, filter));
                 if (counts == null) {
-                    printNotice("the origin has not counted the reviews of " + host + " yet");
+                    printNotice("the origin has not counted the reviews of "
+                            + result.page().company() + " yet");
                     status = 1;
                 }
             } catch (CompletionException e) {
@@ -202,11 +210,29 @@ public final class LookupCommand extends PrintingCommand implements Callable<Int
         return status;
     }
 
-    private CompletableFuture<List<CompanyPage>> lookupBatch(
-            FinchpostClient client, List<String> hosts, @Nullable Bytes cursor) {
-        return cursor == null
-                ? client.lookupCompanies(hosts, reviewCount)
-                : client.lookupPage(hosts.getFirst(), reviewCount, cursor).thenApply(List::of);
+    private CompletableFuture<List<ResolvedPage>> lookupBatch(
+            FinchpostClient client, List<String> addresses, @Nullable Bytes cursor) {
+        return addresses.size() > 1
+                ? client.lookupAddresses(addresses, reviewCount)
+                : lookupAddress(client, addresses.getFirst(), null, reviewCount, cursor)
+                        .thenApply(List::of);
+    }
+
+    /** The largest pages leave no room for redirect records. An alias has no other record, so any record rules one out. */
+    private static CompletableFuture<ResolvedPage> lookupAddress(
+            FinchpostClient client, String address, @Nullable ReviewFilter filter, int count, @Nullable Bytes cursor) {
+        int maxCount = filter == null ? AddressLookup.MAX_REVIEW_COUNT : AddressLookup.MAX_FILTERED_REVIEW_COUNT;
+        if (count <= maxCount || !CompanyHost.extractPath(address).isEmpty()) {
+            return client.lookupAddress(address, filter, Math.min(count, maxCount), cursor, Map.of());
+        }
+        CompletableFuture<FilteredPage> exact = filter == null
+                ? client.lookupPage(address, count, cursor).thenApply(page -> new FilteredPage(page, null))
+                : client.lookupFiltered(address, filter, count, cursor);
+        return exact.thenCompose(result -> result.page().score() == null
+                        && result.page().reviews().isEmpty()
+                ? client.lookupAddress(address, filter, maxCount, cursor, Map.of())
+                : CompletableFuture.completedFuture(new ResolvedPage(
+                        Resolution.resolveAddress(address, Map.of()), result.page(), result.counts(), Map.of())));
     }
 
     private @Nullable Bytes parseCursor() {
@@ -246,7 +272,9 @@ public final class LookupCommand extends PrintingCommand implements Callable<Int
         return page.cursor() != null && page.reviews().size() < reviewCount;
     }
 
-    private void printPage(CompanyPage page, @Nullable CountsLine counts) {
+    private void printPage(ResolvedPage result, @Nullable CountsLine counts) {
+        CompanyPage page = result.page();
+        Resolution resolution = result.resolution();
         PrintWriter output = getOutput();
         if (json) {
             output.println(Json.encodeLine(new PageLine(
@@ -257,9 +285,14 @@ public final class LookupCommand extends PrintingCommand implements Callable<Int
                     page.reviews().stream().limit(reviewCount).toList(),
                     isTruncated(page) ? true : null,
                     page.timeSource().getWireName(),
-                    counts)));
+                    counts,
+                    resolution.requested().equals(page.company()) && resolution.seller() == null
+                            ? null
+                            : resolution.requested(),
+                    resolution.seller())));
         } else {
-            output.println(PageFormatter.formatPage(page, reviewCount, afterKey == null, counts));
+            output.println(PageFormatter.formatResolution(result)
+                    + PageFormatter.formatPage(page, reviewCount, afterKey == null, counts));
         }
     }
 

@@ -2,7 +2,10 @@ package com.finchpost.cli.client;
 
 import com.finchpost.cli.terminal.TerminalText;
 import com.finchpost.client.CompanyPage;
+import com.finchpost.client.ResolvedPage;
 import com.finchpost.protocol.codec.Json;
+import com.finchpost.protocol.redirect.Redirect;
+import com.finchpost.protocol.redirect.Resolution;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
@@ -54,6 +57,26 @@ public final class PageFormatter {
             text.append("  next page: --after ")
                     .append(TerminalText.escapeControls(reviews.getLast().key()))
                     .append('\n');
+        }
+        return text.toString();
+    }
+
+    /** Returns one line per record that led to the page. Normalised names have no control characters. */
+    static String formatResolution(ResolvedPage result) {
+        Resolution resolution = result.resolution();
+        String owner = resolution.owner();
+        String seller = resolution.seller();
+        StringBuilder text = new StringBuilder();
+        if (!owner.equals(resolution.requested())) {
+            text.append("%s is an alias of %s\n".formatted(resolution.requested(), owner));
+        }
+        if (seller != null) {
+            text.append("the URL is a page of %s, a seller on %s\n".formatted(seller, owner));
+            if (!seller.equals(resolution.company())) {
+                text.append("%s is an alias of %s\n".formatted(seller, resolution.company()));
+            }
+        } else if (Redirect.decode(result.redirects().get(owner)) instanceof Redirect.Marketplace) {
+            text.append("%s is a marketplace; these are its own records, not its sellers'\n".formatted(owner));
         }
         return text.toString();
     }

@@ -7,6 +7,7 @@ import com.finchpost.protocol.codec.Bytes;
 import com.finchpost.protocol.codec.Hash;
 import com.finchpost.protocol.company.CompanyId;
 import com.finchpost.protocol.company.CompanyKeys;
+import com.finchpost.protocol.redirect.Redirect;
 import com.finchpost.protocol.tree.RecordKey;
 import com.finchpost.protocol.write.Operation;
 import com.finchpost.protocol.write.Precondition;
@@ -101,7 +102,9 @@ final class RecordComparison {
             dumpValue = dumpValue == null ? nextDumped.value().toUtf8() : dumpValue;
             advanceDump();
         }
-        return Objects.equals(storedValue, dumpValue)
+        // A database need not know the aliases and rules that moderators manage by command.
+        boolean isUnlistedRedirect = dumpValue == null && key.sortKey().equals(Redirect.SORT_KEY);
+        return isUnlistedRedirect || Objects.equals(storedValue, dumpValue)
                 ? null
                 : new Difference(current, key.sortKey().toUtf8(), storedValue, dumpValue);
     }

@@ -2,10 +2,8 @@ package com.finchpost.cli.operator;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
-import com.finchpost.cli.terminal.PrintingCommand;
 import com.finchpost.cli.terminal.ReasonOption;
 import com.finchpost.cli.terminal.TakedownOptions;
-import com.finchpost.client.write.WriteClient;
 import com.finchpost.origin.admin.RecordApi;
 import com.finchpost.origin.admin.RecordClient;
 import com.finchpost.protocol.company.AscendingIds;
@@ -13,13 +11,9 @@ import com.finchpost.protocol.company.CompanyId;
 import com.finchpost.protocol.company.CompanyKeys;
 import com.finchpost.protocol.write.Guard;
 import com.finchpost.protocol.write.Operation;
-import com.finchpost.protocol.write.Precondition;
 import com.finchpost.protocol.write.Transaction;
-import com.finchpost.protocol.write.WriteResult;
 import com.finchpost.store.bulk.InputRules;
-import com.finchpost.transport.EventLoops;
 import java.io.IOException;
-import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ArgGroup;
@@ -29,7 +23,7 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 @Command(name = "review", description = "Add, correct and take down reviews.", subcommands = SpreadCommand.class)
-public final class ReviewCommand extends PrintingCommand {
+public final class ReviewCommand extends EditCommand {
     private static final String ID_DESCRIPTION =
             "The review's key as 'finchpost lookup' shows it; 'review/' is optional.";
 
@@ -106,42 +100,5 @@ public final class ReviewCommand extends PrintingCommand {
         takedown.confirmTakedown(current.recordCount(), records);
         commitTransaction(
                 admin, reason.addReason(Transaction.of(Operation.ofDeleteCompany(input))), "Removed " + records);
-    }
-
-    private void commitTransaction(AdminOptions admin, Transaction transaction, String confirmation)
-            throws IOException, InterruptedException {
-        commitTransaction(admin, transaction, confirmation, Guard.DEFAULTS, "look the company up before you repeat it");
-    }
-
-    private void commitTransaction(
-            AdminOptions admin, Transaction transaction, String confirmation, Set<Guard> guards, String retryAdvice)
-            throws IOException, InterruptedException {
-        WriteResult result;
-        try (EventLoops eventLoops = EventLoops.create(1);
-                WriteClient client = WriteClient.create(
-                        admin.readConfig(), eventLoops, WriteClient.DEFAULT_RETRY_DURATION, guards)) {
-            result = client.writeTransactions(List.of(transaction)).getFirst();
-        }
-        String reason = transaction
-                .findFailedPrecondition(result)
-                .map(Precondition::describeFailure)
-                .or(() -> Guard.TAKEDOWNS
-                        .findRefusedOperation(transaction, result)
-                        .map(put -> "'%s' of %s was taken down (--allow-reused-id accepts it)"
-                                .formatted(put.key(), CompanyId.parse(put.company()))))
-                .orElse(result.reason());
-        switch (result.outcome()) {
-            case ACKNOWLEDGED -> {
-                if (reason != null) {
-                    printNotice(reason);
-                }
-                getOutput()
-                        .printf(
-                                "%s in version %d.%nFollow it with: finchpost review spread --config %s %2$d%n",
-                                confirmation, result.version(), admin.file);
-            }
-            case REFUSED -> throw new IllegalArgumentException(reason + "; nothing was changed");
-            case UNKNOWN -> throw new IOException("the edit may or may not apply; " + retryAdvice + ": " + reason);
-        }
     }
 }

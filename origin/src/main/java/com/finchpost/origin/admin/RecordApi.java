@@ -11,6 +11,8 @@ import org.jspecify.annotations.Nullable;
 /** The paths and JSON bodies with which moderators read records and their history; see docs/openapi.yaml. */
 public final class RecordApi {
     static final String COMPANIES_PATH = "/v1/admin/companies";
+    static final String ALIASES_PATH = "/v1/admin/aliases";
+    static final String REDIRECTS_PATH = "/v1/admin/redirects";
     static final String NAMES_PATH = "/v1/admin/names";
     static final String REMOVED_KEYS_PATH = "/v1/admin/removed-keys";
     static final String NEW_REVIEWS_PATH = "/v1/admin/new-reviews";
@@ -42,6 +44,15 @@ public final class RecordApi {
             return CompanyId.parse(requireNonNullElse(company, companyHash));
         }
     }
+
+    /** {@code value} is null if the company has no redirect record. */
+    record RedirectRecord(@Nullable String value) {}
+
+    /** {@code alias} is a partition hash if the origin knows no name. */
+    public record AliasEntry(String alias, String target) {}
+
+    /** Ordered by the alias's partition hash. Further aliases can follow only {@link #MAX_BATCH_SIZE} entries. */
+    record AliasList(List<AliasEntry> aliases) {}
 
     record LogFormatReply(int logFormat) {}
 

@@ -1,6 +1,7 @@
 package com.finchpost.origin.admin;
 
 import static com.google.common.base.Preconditions.checkState;
+import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.finchpost.origin.log.LogFormat;
 import com.finchpost.origin.moderation.AuditTrail;
@@ -11,10 +12,12 @@ import com.finchpost.transport.HttpRequest;
 import com.google.common.collect.AbstractIterator;
 import com.google.common.collect.Iterators;
 import java.io.IOException;
+import java.net.URLEncoder;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.StringJoiner;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutorService;
@@ -38,6 +41,32 @@ public final class RecordClient implements AutoCloseable {
 
     public RecordApi.CompanySummary fetchCompany(CompanyId company) throws IOException, InterruptedException {
         return client.fetchJson(RecordApi.COMPANIES_PATH + "/" + company.formatHash(), RecordApi.CompanySummary.class);
+    }
+
+    /** Returns the value of the company's redirect record, or null. */
+    public @Nullable String fetchRedirect(CompanyId company) throws IOException, InterruptedException {
+        return client.fetchJson(RecordApi.REDIRECTS_PATH + "/" + company.formatHash(), RecordApi.RedirectRecord.class)
+                .value();
+    }
+
+    /** Returns all aliases, or those that have {@code company} as their name or target. */
+    public List<RecordApi.AliasEntry> listAliases(@Nullable CompanyId company)
+            throws IOException, InterruptedException {
+        List<RecordApi.AliasEntry> aliases = new ArrayList<>();
+        List<RecordApi.AliasEntry> page;
+        do {
+            StringJoiner query = new StringJoiner("&", "?", "").setEmptyValue("");
+            if (company != null) {
+                query.add("company=" + company.formatHash());
+            }
+            if (!aliases.isEmpty()) {
+                query.add("after=" + CompanyId.parse(aliases.getLast().alias()).formatHash());
+            }
+            page = client.fetchJson(RecordApi.ALIASES_PATH + query, RecordApi.AliasList.class)
+                    .aliases();
+            aliases.addAll(page);
+        } while (page.size() == RecordApi.MAX_BATCH_SIZE);
+        return aliases;
     }
 
     /** Call before a put of a converted text id. Throws if the origin would accept it after a takedown of the text id. */
@@ -77,7 +106,8 @@ public final class RecordClient implements AutoCloseable {
             throws IOException, InterruptedException {
         return client.fetchJson(
                 RecordApi.AUDIT_PATH + "?timestamp_millis=" + start.timestampMillis() + "&chunk_index="
-                        + start.chunkIndex() + (company == null ? "" : "&company=" + company),
+                        + start.chunkIndex()
+                        + (company == null ? "" : "&company=" + URLEncoder.encode(company.toString(), UTF_8)),
                 AuditTrail.Page.class);
     }
 

@@ -1,5 +1,7 @@
 package com.finchpost.origin.admin;
 
+import static java.util.Objects.requireNonNullElseGet;
+
 import com.finchpost.origin.apply.ReplicatedState;
 import com.finchpost.origin.control.Credential;
 import com.finchpost.origin.control.JsonBodies;
@@ -14,6 +16,7 @@ import com.finchpost.protocol.codec.Bytes;
 import com.finchpost.protocol.company.CompanyHost;
 import com.finchpost.protocol.company.CompanyId;
 import com.finchpost.protocol.company.CompanyKeys;
+import com.finchpost.protocol.company.SellerName;
 import com.finchpost.protocol.tree.RecordKey;
 import com.finchpost.protocol.tree.TreeId;
 import com.finchpost.server.Handler;
@@ -46,6 +49,7 @@ public final class RecordEndpoints {
     }
 
     public void registerRoutes(Router router, Executor executor) {
+        new AliasEndpoint(state).registerRoutes(router, executor);
         router.get(
                 RecordApi.COMPANIES_PATH + "/{company}",
                 TrafficClass.OPERATIONS,
@@ -100,7 +104,8 @@ public final class RecordEndpoints {
         List<String> names =
                 JsonBodies.decodeRequest(request, RecordApi.NameList.class).names();
         LogEntry entry = JsonBodies.validateInput(() -> new LogEntry.Names(names.stream()
-                .map(name -> Bytes.ofUtf8(CompanyHost.normalize(name)))
+                .map(name -> Bytes.ofUtf8(
+                        requireNonNullElseGet(SellerName.normalize(name), () -> CompanyHost.normalize(name))))
                 .toList()));
         long version = Longs.fromByteArray(state.commitEntry(entry));
         // An export that follows this response must have the names.

@@ -4,6 +4,7 @@ import com.finchpost.consensus.LogPosition;
 import com.finchpost.origin.control.ControlCommand;
 import com.finchpost.origin.control.ControlState;
 import com.finchpost.origin.control.OnlineKeySource;
+import com.finchpost.origin.index.AliasIndex;
 import com.finchpost.origin.index.CompanyRecords;
 import com.finchpost.origin.index.IndexBackfill;
 import com.finchpost.origin.index.ReviewChanges;
@@ -96,6 +97,7 @@ final class VersionBuilder {
     private final ModerationTables moderationTables = new ModerationTables();
     private final ReviewChanges reviewChanges = new ReviewChanges();
     private final IndexBackfill indexBackfill;
+    private final AliasIndex aliasIndex;
 
     private TreeLayout layout;
     private TopTree sealedTopTree;
@@ -123,6 +125,7 @@ final class VersionBuilder {
         head = StateHead.read(committer.getTransaction());
         logFormat = LogFormat.read(committer.getTransaction());
         indexBackfill = new IndexBackfill(committer.getTransaction());
+        aliasIndex = new AliasIndex(committer.getTransaction());
         sealedTopTree = committer.getTransaction().computeTopTree(TreeId.DATA);
     }
 
@@ -318,6 +321,9 @@ final class VersionBuilder {
         }
         if (logFormat >= LogFormat.GUARDS) {
             Outcome refusal = findGuardViolation(candidate);
+            if (refusal == null && logFormat >= LogFormat.ALIASES) {
+                refusal = aliasIndex.findViolation(candidate.mutations(), this::readCurrentRecords);
+            }
             if (refusal != null) {
                 return refusal;
             }
@@ -341,6 +347,10 @@ final class VersionBuilder {
             addMutation(mutation);
             if (logFormat >= LogFormat.REVIEW_INDEXES) {
                 pendingBytes += reviewChanges.addMutation(mutation);
+            }
+            Mutation aliasEntry = logFormat >= LogFormat.ALIASES ? aliasIndex.addMutation(mutation) : null;
+            if (aliasEntry != null) {
+                addMutation(aliasEntry);
             }
         }
         return new Outcome(Outcome.Kind.APPLIED, head.version() + 1);

@@ -52,6 +52,9 @@ public final class LogFormat {
     /** From this format, a mirror's statement and directory entry can have a gateway key. */
     public static final int GATEWAY_KEYS = ARCHIVE;
 
+    /** From this format, the {@code AliasIndex} is maintained, and refuses transactions. */
+    public static final int ALIASES = ARCHIVE;
+
     /** The format of a new or restored network. */
     public static final int LATEST = ARCHIVE;
 

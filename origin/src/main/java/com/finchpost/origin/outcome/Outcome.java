@@ -22,7 +22,9 @@ public record Outcome(Kind kind, long detail) {
             Kind.TAKEN_DOWN,
             Kind.EMPTY_COMPANY,
             Kind.DELETION_TOO_LARGE,
-            Kind.DEFERRED);
+            Kind.DEFERRED,
+            Kind.ALIAS_CHAIN,
+            Kind.ALIAS_WITH_RECORDS);
 
     public enum Kind {
         APPLIED,
@@ -34,7 +36,9 @@ public record Outcome(Kind kind, long detail) {
         EMPTY_COMPANY,
         DELETION_TOO_LARGE,
         /** Not final: company deletions have filled the version, so the rest of the entry must be proposed again. */
-        DEFERRED
+        DEFERRED,
+        ALIAS_CHAIN,
+        ALIAS_WITH_RECORDS
     }
 
     public static List<Outcome> decodeAll(byte[] reply) {

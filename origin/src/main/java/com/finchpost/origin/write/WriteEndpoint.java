@@ -8,7 +8,9 @@ import com.finchpost.origin.control.JsonBodies;
 import com.finchpost.origin.log.LogEntry;
 import com.finchpost.origin.log.LogFormat;
 import com.finchpost.origin.time.ClusterTime;
+import com.finchpost.protocol.redirect.Redirect;
 import com.finchpost.protocol.write.Guard;
+import com.finchpost.protocol.write.Operation;
 import com.finchpost.protocol.write.WriteRequest;
 import com.finchpost.protocol.write.WriteResponse;
 import com.finchpost.protocol.write.WriteResult;
@@ -102,6 +104,11 @@ public final class WriteEndpoint {
         } else {
             checkLogFormat(LogFormat.MIN_WRITABLE);
         }
+        if (request.transactions().stream()
+                .flatMap(transaction -> transaction.operations().stream())
+                .anyMatch(WriteEndpoint::isRedirectPut)) {
+            checkLogFormat(LogFormat.ALIASES);
+        }
         WriteExecution execution = new WriteExecution(request, guards, credential, batcher, signedVersions);
         if (!execution.isBulk()) {
             return execution.execute(() -> {}, executor);
@@ -110,6 +117,12 @@ public final class WriteEndpoint {
         return execution
                 .execute(this::sealOnlyBulkRequest, executor)
                 .whenComplete((_, _) -> bulkRequestCount.decrementAndGet());
+    }
+
+    private static boolean isRedirectPut(Operation operation) {
+        return Redirect.KEY.equals(operation.key())
+                && operation.value() != null
+                && Redirect.hasKeyword(operation.value());
     }
 
     /** A guard is never ignored. The format follows soon after the last origin node's upgrade, so the caller can retry. */

@@ -195,6 +195,16 @@ final class WriteExecution {
             case DELETION_TOO_LARGE ->
                 WriteResult.ofRefused(
                         id, "the deleted companies have too many records for one transaction; delete each in its own");
+            case ALIAS_CHAIN ->
+                WriteResult.ofRefused(
+                        id,
+                        "operations[%d] would make an alias the target of an alias; name the company that has the records, and move this company's own aliases first"
+                                .formatted(outcome.detail()));
+            case ALIAS_WITH_RECORDS ->
+                WriteResult.ofRefused(
+                        id,
+                        "operations[%d] would leave an alias with records that no lookup shows; they belong to the alias's target"
+                                .formatted(outcome.detail()));
             case DEFERRED -> throw new IllegalStateException("deferred transaction " + id + " was not proposed again");
         };
     }

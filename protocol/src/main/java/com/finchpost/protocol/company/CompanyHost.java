@@ -21,7 +21,7 @@ public final class CompanyHost {
     private static final int MAX_LABEL_LENGTH = 63;
     private static final int MAX_QUOTED_LENGTH = 80;
     private static final int MAX_PUNYCODE_INPUT_LENGTH = 1000;
-    private static final CharMatcher PADDING = CharMatcher.inRange('\t', '\r').or(CharMatcher.anyOf(" \u00A0\uFEFF"));
+    static final CharMatcher PADDING = CharMatcher.inRange('\t', '\r').or(CharMatcher.anyOf(" \u00A0\uFEFF"));
     private static final CharMatcher AUTHORITY_END = CharMatcher.anyOf("/\\?#");
     private static final Pattern SCHEME = Pattern.compile("^((?i:https?):?[/\\\\]++|([A-Za-z][A-Za-z0-9+.-]*+:)?//)");
     private static final Pattern PORT = Pattern.compile(":[0-9]*+\\z");
@@ -61,15 +61,15 @@ public final class CompanyHost {
     /** Returns the {@code www.} label that {@link #normalize} removes from {@code input}, or the empty string. */
     public static String extractRemovedPrefix(String input) {
         boolean isRemoved = extractHost(input).regionMatches(true, 0, "www.", 0, 4)
-                && !normalize(input).startsWith("www.");
+                && !CompanyId.parse(input).toString().startsWith("www.");
         return isRemoved ? "www." : "";
     }
 
-    /** Returns the path, query and fragment of a URL without trailing slashes: empty for a host name or home page. */
+    /** Returns the path, query and fragment of a URL: empty for a host name or home page. */
     public static String extractPath(String input) {
         String rest = removeScheme(input);
         int start = AUTHORITY_END.indexIn(rest);
-        return start < 0 ? "" : AUTHORITY_END.trimTrailingFrom(rest.substring(start));
+        return start < 0 || AUTHORITY_END.matchesAllOf(rest.substring(start)) ? "" : rest.substring(start);
     }
 
     private static String removeScheme(String input) {

@@ -9,10 +9,10 @@ import java.util.HexFormat;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A company as a write or an import gives it: by host name, or by the 64 hexadecimal digits of its partition hash. The
+ * A company as a write or an import gives it: by host name or {@link SellerName}, or by the 64 hexadecimal digits of its partition hash. The
  * two cannot be confused, because a label of a host name has at most 63 characters.
  *
- * @param name the normalised host name, or null if only the hash was given
+ * @param name the normalised name, or null if only the hash was given
  */
 public record CompanyId(Hash partitionHash, @Nullable String name) {
     private static final CharMatcher HEX_DIGITS = CharMatcher.anyOf("0123456789abcdefABCDEF");
@@ -27,7 +27,8 @@ public record CompanyId(Hash partitionHash, @Nullable String name) {
                     input);
             return new CompanyId(hash, null);
         }
-        String name = CompanyHost.normalize(input);
+        String seller = SellerName.normalize(input);
+        String name = seller != null ? seller : CompanyHost.normalize(input);
         return new CompanyId(RecordKey.hashPartition(name), name);
     }
 

@@ -7,7 +7,7 @@ import com.finchpost.protocol.tree.RecordKey;
 import com.google.common.collect.ImmutableSet;
 import java.util.stream.IntStream;
 
-/** The partitions of the data tree that hold the origin's journals, and no company; see docs/origin.md. */
+/** The partitions of the data tree that hold the origin's journals and its list of aliases, and no company; see docs/origin.md. */
 public final class ReservedPartitions {
     /** One per minute for 25 hours, which exceeds the retention of outcomes. */
     private static final int PARTITION_COUNT = 1500;
@@ -15,10 +15,12 @@ public final class ReservedPartitions {
     public static final ImmutableSet<Hash> OUTCOMES = hashPartitions("outcomes");
     public static final ImmutableSet<Hash> REMOVALS = hashPartitions("removals");
 
+    public static final Hash ALIASES = RecordKey.hashPartition("finchpost aliases");
+
     private ReservedPartitions() {}
 
     public static boolean isReserved(Hash partitionHash) {
-        return OUTCOMES.contains(partitionHash) || REMOVALS.contains(partitionHash);
+        return OUTCOMES.contains(partitionHash) || REMOVALS.contains(partitionHash) || ALIASES.equals(partitionHash);
     }
 
     private static ImmutableSet<Hash> hashPartitions(String journalName) {

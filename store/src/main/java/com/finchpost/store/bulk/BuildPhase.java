@@ -1,5 +1,6 @@
 package com.finchpost.store.bulk;
 
+import com.finchpost.protocol.index.IndexKeys;
 import com.finchpost.protocol.tree.RecordKey;
 import com.finchpost.store.engine.Engine;
 import java.io.IOException;
@@ -116,6 +117,8 @@ final class BuildPhase {
             }
             if (record.key().equals(previousKey)) {
                 duplicateCount.increment();
+            } else if (IndexKeys.isDerived(record.key().sortKey())) {
+                indexWriter.appendRecord(record.key(), record.value());
             } else {
                 previousKey = record.key();
                 indexWriter.appendRecord(record.key(), record.value());

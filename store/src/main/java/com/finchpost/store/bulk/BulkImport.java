@@ -66,6 +66,7 @@ public final class BulkImport {
             Path spillDirectory = stagingDirectory.resolve("spill");
             DurableFiles.createDirectories(spillDirectory);
             SortedInput sorted = SortedInput.sortRecords(input, rules, spillDirectory, progressListener, workers);
+            sorted.appendAliasEntries();
             ImportProgress inputTotals = sorted.getTotals();
             StoreOptions options =
                     StoreOptions.forOrigin(bucketBitsByRecordCount.applyAsInt(inputTotals.completedRecords()));

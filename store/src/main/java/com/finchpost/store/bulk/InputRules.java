@@ -7,6 +7,7 @@ import com.finchpost.protocol.company.AscendingIds;
 import com.finchpost.protocol.company.CompanyHost;
 import com.finchpost.protocol.company.CompanyId;
 import com.finchpost.protocol.company.CompanyKeys;
+import com.finchpost.protocol.redirect.Redirect;
 import com.google.common.base.Ascii;
 import java.util.ArrayList;
 import java.util.List;
@@ -33,10 +34,11 @@ public record InputRules(
 
     private static final int MAX_QUOTED_LENGTH = 200;
 
-    /** Returns whether {@code key} is {@code score}, or {@code review/} and an id without surrounding spaces. */
+    /** Returns whether {@code key} is {@code score}, {@code redirect}, or {@code review/} and an id without surrounding spaces. */
     public static boolean isStandardKey(String key) {
         int idIndex = CompanyKeys.REVIEW_PREFIX.length();
         return key.equals(CompanyKeys.SCORE)
+                || key.equals(Redirect.KEY)
                 || (key.startsWith(CompanyKeys.REVIEW_PREFIX)
                         && key.length() > idIndex
                         && isVisible(key.charAt(idIndex))
@@ -56,7 +58,7 @@ public record InputRules(
         // A mistyped scheme, as in "htps:/shop.example", parses as a host with a path.
         checkDot(company);
         throw new IllegalArgumentException(
-                "company '%s' has %s, but records belong to the whole host; write '%s' if you mean that (--allow-merged-companies accepts it)"
+                "company '%s' has %s, but records belong to the whole host; write '%s' if you mean that, or '%3$s~ID' for a seller (--allow-merged-companies accepts it)"
                         .formatted(
                                 Ascii.truncate(input, MAX_QUOTED_LENGTH, "..."),
                                 hasPath ? "a path" : "a user name",
@@ -75,7 +77,9 @@ public record InputRules(
     /** Throws {@link IllegalArgumentException} if {@code value} is JSON, but not of the form that {@code key} has. */
     public void checkValue(String key, String value) {
         try {
-            if (!allowAnyValue) {
+            if (key.equals(Redirect.KEY) && (!allowAnyValue || Redirect.hasKeyword(value))) {
+                Redirect.checkValue(value);
+            } else if (!allowAnyValue) {
                 ValueForms.checkRecordValue(key, value);
             }
         } catch (IllegalArgumentException e) {

@@ -7,18 +7,22 @@ import com.finchpost.files.LineErrors;
 import com.finchpost.protocol.Limits;
 import com.finchpost.protocol.codec.Hash;
 import com.finchpost.protocol.company.CompanyRecord;
+import com.finchpost.protocol.company.ReservedPartitions;
 import com.google.common.collect.Iterators;
 import com.google.common.io.CountingInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Queue;
+import java.util.Set;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Consumer;
 import java.util.function.LongFunction;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -32,6 +36,7 @@ public final class SortedInput implements AutoCloseable {
 
     private final List<SpillFile> spillFiles;
     private final ImportProgress totals;
+    private final AliasCollector aliases;
     private SpillFile.@Nullable RunMerge openMerge;
 
     /** Converts a line to its records. Called on several threads. */
@@ -39,7 +44,8 @@ public final class SortedInput implements AutoCloseable {
         List<ImportRecord> parseRecords(JsonLines.Line line);
     }
 
-    private SortedInput(List<SpillFile> spillFiles, ImportProgress totals) {
+    private SortedInput(List<SpillFile> spillFiles, ImportProgress totals, AliasCollector aliases) {
+        this.aliases = aliases;
         this.spillFiles = spillFiles;
         this.totals = totals;
     }
@@ -76,10 +82,15 @@ public final class SortedInput implements AutoCloseable {
         LongFunction<ImportProgress> toProgress =
                 count -> new ImportProgress(ImportProgress.Phase.READING, count, 0, countedInput.getCount());
         LineErrors errors = new LineErrors();
+        AliasCollector aliases = new AliasCollector(errors);
         LineParser parser = line -> {
             ImportRecord record = errors.parseLine(
                     line, CompanyRecord.class, parsed -> ImportRecord.of(parsed, line.number(), rules));
-            return record == null ? List.of() : List.of(record);
+            if (record == null) {
+                return List.of();
+            }
+            aliases.addRecord(record);
+            return List.of(record);
         };
         List<SpillFile> spillFiles = createSpillFiles(directory);
         long lineCount = new SpillPhase(
@@ -89,12 +100,22 @@ public final class SortedInput implements AutoCloseable {
                         spillFiles,
                         count -> progressListener.accept(toProgress.apply(count)))
                 .spillInput(workers);
+        aliases.checkChains();
+        Set<SpillFile> filesWithRedirects = aliases.getCompanies().stream()
+                .map(company -> selectFile(spillFiles, company))
+                .collect(Collectors.toSet());
         scanFiles(
-                spillFiles.stream().filter(file -> file.needsChecks(rules)).toList(),
-                () -> rules.createDumpChecks(errors),
+                spillFiles.stream()
+                        .filter(file -> file.needsChecks(rules) || filesWithRedirects.contains(file))
+                        .toList(),
+                () -> {
+                    List<CompanyCheck> checks = new ArrayList<>(rules.createDumpChecks(errors));
+                    checks.add(aliases::checkRecord);
+                    return checks;
+                },
                 workers);
         errors.throwIfAny();
-        return new SortedInput(spillFiles, toProgress.apply(lineCount));
+        return new SortedInput(spillFiles, toProgress.apply(lineCount), aliases);
     }
 
     /** Returns the records in order, duplicates included. The iterator is valid until {@link #close}. */
@@ -117,6 +138,18 @@ public final class SortedInput implements AutoCloseable {
     /** Returns the progress at the end of the input. */
     public ImportProgress getTotals() {
         return totals;
+    }
+
+    /** Adds the derived records that list the input's aliases. */
+    void appendAliasEntries() throws IOException {
+        List<ImportRecord> entries = aliases.listEntries();
+        if (!entries.isEmpty()) {
+            selectFile(spillFiles, ReservedPartitions.ALIASES).appendRun(entries);
+        }
+    }
+
+    private static SpillFile selectFile(List<SpillFile> spillFiles, Hash company) {
+        return spillFiles.get(company.getBucketIndex(SpillFile.PREFIX_BITS));
     }
 
     List<SpillFile> getSpillFiles() {

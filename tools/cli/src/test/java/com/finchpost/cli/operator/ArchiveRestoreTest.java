@@ -124,7 +124,9 @@ class ArchiveRestoreTest {
 
     @Test
     void replayedIndexFollowsTakedownsBeforeAndAfterTheRestore() throws Exception {
-        Files.writeString(directory.resolve("reviews.jsonl"), FilterTest.formatPuts("indexed.test"));
+        Files.writeString(
+                directory.resolve("reviews.jsonl"),
+                FilterTest.formatPuts("indexed.test") + RedirectTest.formatAlias("second.test", "indexed.test"));
         runCommand("write @reviews.jsonl" + ADMIN);
         runCommand("review takedown indexed.test 105" + ADMIN);
         createArchive(stopOrigin()).close();
@@ -133,6 +135,7 @@ class ArchiveRestoreTest {
         startRestoredOrigin();
 
         FilterTest.checkRestoredIndex(directory, "restored/client.json");
+        RedirectTest.checkRestoredAlias(directory);
     }
 
     @ParameterizedTest

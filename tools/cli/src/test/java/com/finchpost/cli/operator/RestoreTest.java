@@ -176,7 +176,9 @@ class RestoreTest {
     @Test
     void indexFromAMirrorFollowsTakedownsBeforeAndAfterTheRestore() throws Exception {
         runCommand("backup --output @backup" + ADMIN);
-        Files.writeString(directory.resolve("reviews.jsonl"), FilterTest.formatPuts("indexed.test"));
+        Files.writeString(
+                directory.resolve("reviews.jsonl"),
+                FilterTest.formatPuts("indexed.test") + RedirectTest.formatAlias("second.test", "indexed.test"));
         runCommand("write @reviews.jsonl" + ADMIN);
         awaitMirror("first", parseVersion(runCommand("review takedown indexed.test 105" + ADMIN)));
         origin.stopNodes();
@@ -185,6 +187,7 @@ class RestoreTest {
         startRestoredOriginAndLookUp();
 
         FilterTest.checkRestoredIndex(directory, "lookup.json");
+        RedirectTest.checkRestoredAlias(directory);
     }
 
     @Test

@@ -9,6 +9,7 @@ import com.finchpost.protocol.company.CompanyKeys;
 import com.finchpost.protocol.index.IndexKeys;
 import com.finchpost.protocol.proof.KeyRange;
 import com.finchpost.protocol.proof.Query;
+import com.finchpost.protocol.redirect.Redirect;
 import com.finchpost.protocol.tree.TreeId;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -20,12 +21,13 @@ import java.util.concurrent.CompletableFuture;
 final class ExtensionLookup {
     private ExtensionLookup() {}
 
-    /** Returns the ranges of the score, the first page and the counts. */
+    /** Returns the ranges of the score, the first page and the counts. The page starts at the redirect record, which generated companies lack. */
     static Query createQuery(String company) {
         Hash partitionHash = CompanyId.parse(company).partitionHash();
+        KeyRange reviews = CompanyKeys.createReviewRange(partitionHash, CompanyKeys.DEFAULT_PAGE_SIZE);
         return Query.of(
                 CompanyKeys.createScoreRange(partitionHash),
-                CompanyKeys.createReviewRange(partitionHash, CompanyKeys.DEFAULT_PAGE_SIZE),
+                new KeyRange(partitionHash, Redirect.SORT_KEY, reviews.high(), reviews.limit()),
                 KeyRange.ofPoint(IndexKeys.createSummaryKey(partitionHash)));
     }
 

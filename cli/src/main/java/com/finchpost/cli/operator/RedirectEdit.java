@@ -1,0 +1,39 @@
+package com.finchpost.cli.operator;
+
+import com.finchpost.cli.terminal.ReasonOption;
+import com.finchpost.origin.admin.RecordClient;
+import com.finchpost.protocol.company.CompanyId;
+import com.finchpost.protocol.redirect.Redirect;
+import com.finchpost.protocol.write.Operation;
+import com.finchpost.protocol.write.Precondition;
+import com.finchpost.protocol.write.Transaction;
+import com.finchpost.store.bulk.InputRules;
+import java.io.IOException;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** A company's redirect record as it was read. An edit applies only if nobody has changed it since. */
+record RedirectEdit(CompanyId company, @Nullable String storedValue) {
+    static RedirectEdit fetchRecord(RecordClient client, String input) throws IOException, InterruptedException {
+        CompanyId company = InputRules.DEFAULT.parseCompany(input);
+        InputRules.DEFAULT.checkPut(company, Redirect.KEY);
+        return new RedirectEdit(company, client.fetchRedirect(company));
+    }
+
+    @Nullable
+    Redirect decodeValue() {
+        return Redirect.decode(storedValue);
+    }
+
+    /** Returns the transaction that stores {@code redirect}, or deletes the record for null. */
+    Transaction createTransaction(@Nullable Redirect redirect, ReasonOption reason) {
+        String name = company.toString();
+        return reason.addReason(new Transaction(
+                null,
+                List.of(new Precondition(name, Redirect.KEY, storedValue == null ? false : null, storedValue)),
+                List.of(
+                        redirect == null
+                                ? Operation.ofDelete(name, Redirect.KEY)
+                                : Operation.ofPut(name, Redirect.KEY, redirect.encode()))));
+    }
+}

@@ -1,0 +1,56 @@
+package com.finchpost.protocol.redirect;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+
+import com.finchpost.protocol.codec.Json;
+import com.finchpost.protocol.company.CompanyId;
+import com.finchpost.protocol.write.Operation;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+
+class ResolutionTest {
+    record Vector(
+            String name,
+            String address,
+            Map<String, String> redirects,
+            @Nullable String owner,
+            @Nullable String seller,
+            @Nullable String company) {}
+
+    @Test
+    void addressesResolveAsInTheSharedVectors() throws IOException {
+        Path file = Path.of(System.getProperty("finchpost.home"), "test-vectors/redirects.json");
+        for (Vector vector : Json.decode(Files.readAllBytes(file), Vector[].class)) {
+            if (vector.company() == null) {
+                assertThatIllegalArgumentException()
+                        .as(vector.name())
+                        .isThrownBy(() -> Resolution.resolveAddress(vector.address(), vector.redirects()));
+                continue;
+            }
+            Resolution resolution = Resolution.resolveAddress(vector.address(), vector.redirects());
+            assertThat(resolution)
+                    .as(vector.name())
+                    .extracting(Resolution::owner, Resolution::seller, Resolution::company)
+                    .containsExactly(vector.owner(), vector.seller(), vector.company());
+            assertThat(CompanyId.parse(resolution.company())).hasToString(vector.company());
+        }
+    }
+
+    @Test
+    void writeOfAMalformedRedirectNamesTheCause() {
+        Map.of(
+                        "alias www.shop.example", "must be spelled 'shop.example'",
+                        "alias https://shop.example", "not a normalised host name",
+                        "sellers /stores/*", "needs {seller} exactly once",
+                        "sellers stores/{seller}", "must start with '/'")
+                .forEach((value, cause) -> assertThatIllegalArgumentException()
+                        .isThrownBy(() -> Operation.ofPut("a.example", Redirect.KEY, value)
+                                .toMutation())
+                        .withMessageContaining(cause));
+    }
+}

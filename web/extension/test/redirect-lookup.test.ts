@@ -1,0 +1,97 @@
+import assert from 'node:assert/strict';
+import { it } from 'node:test';
+import { hashPartitionKey } from '@finchpost/client';
+import { FakeFleet } from '../../client/test/support/fake-fleet.js';
+import { ReferenceTree } from '../../client/test/support/reference-tree.js';
+import { createRecord, createVersion } from '../../client/test/support/test-network.js';
+import { AnswerCache } from '../src/background/answer-cache.js';
+import { lookupSite } from '../src/background/site-lookup.js';
+
+const COVERING_SCORE = '{"rating": 4, "covers_subdomains": true}';
+const RULES = 'sellers /stores/{seller}';
+
+function createReviews(company: string, count: number, prefix = 'review/') {
+  return Array.from({ length: count }, (_, index) =>
+    createRecord(company, `${prefix}${100 + index}`, '{"rating": 1}'),
+  );
+}
+
+const fleet = new FakeFleet(1);
+fleet.current = createVersion({
+  data: new ReferenceTree(
+    [
+      createRecord('market.example', 'score', COVERING_SCORE),
+      createRecord('market.example', 'redirect', RULES),
+      ...createReviews('market.example', 19),
+      ...createReviews('market.example~large', 25),
+      createRecord('market.example~scam', 'score', '1'),
+      createRecord('tenant.market.example', 'score', '2'),
+      createRecord('markt.example', 'redirect', 'alias market.example'),
+      createRecord('platform.example', 'score', '5'),
+      createRecord('platform.example', 'redirect', RULES),
+      createRecord('platform.test', 'redirect', 'alias platform.example'),
+      ...createReviews('other-keys.example', 20, 'reply/'),
+      ...createReviews('other-keys.example', 1),
+    ],
+    2,
+  ),
+});
+const client = await fleet.openClient();
+
+function listQueries(): Buffer[] {
+  return fleet
+    .listRequests('/v1/lookup')
+    .map(({ parameters }) => Buffer.from(parameters.get('q') ?? '', 'base64url'));
+}
+
+for (const [host, path, company, score, queryCount] of [
+  ['absent.example', '/stores/scam', 'absent.example', null, 1],
+  ['platform.example', '/help', 'platform.example', '5', 1],
+  ['tenant.market.example', '/stores/scam', 'tenant.market.example', '2', 1],
+  ['market.example', '/stores/new', 'market.example~new', null, 2],
+  ['m.market.example', '/stores/scam', 'market.example~scam', '1', 2],
+  ['m.markt.example', '/stores/scam', 'market.example~scam', '1', 3],
+  ['tenant.platform.example', '/stores/scam', 'tenant.platform.example', null, 1],
+  ['tenant.platform.test', '/stores/scam', 'tenant.platform.test', null, 2],
+] as const) {
+  it(`${host}${path} shows ${company} after ${queryCount} queries`, async () => {
+    const earlierCount = listQueries().length;
+    const { answer } = await lookupSite(client, host, undefined, undefined, path);
+    const queries = listQueries().slice(earlierCount);
+    assert.deepEqual([answer.company, answer.score, queries.length], [company, score, queryCount]);
+    const foreignSeller = Buffer.from(hashPartitionKey('platform.example~scam'));
+    assert.ok(!queries.some((query) => query.includes(foreignSeller)));
+  });
+}
+
+it('records before the reviews displace neither the reviews nor their counts', async () => {
+  const { answer } = await lookupSite(client, 'market.example');
+  assert.deepEqual([answer.reviews.length, answer.counts], [19, [{ rating: 1, count: 19 }]]);
+  const { reviews } = (await lookupSite(client, 'other-keys.example')).answer;
+  assert.deepEqual(reviews, [{ key: 'review/100', value: '{"rating": 1}' }]);
+});
+
+it("a seller's next page takes one query, and is no page of another seller", async () => {
+  const lookupPage = async (path: string, page?: Parameters<typeof lookupSite>[2]) =>
+    (await lookupSite(client, 'markt.example', page, undefined, path)).answer;
+  const { nextPage } = await lookupPage('/stores/large');
+  const earlierCount = listQueries().length;
+  assert.equal((await lookupPage('/stores/large', nextPage)).reviews.length, 5);
+  assert.equal(listQueries().length, earlierCount + 1);
+  assert.equal((await lookupPage('/stores/scam', nextPage)).score, null);
+});
+
+it('neither a cached nor a shared lookup answers for another seller', async () => {
+  const cache = new AnswerCache();
+  const getCompany = async (path: string) =>
+    (await cache.getAnswer(client, 'market.example', undefined, path)).answer.company;
+  assert.deepEqual(await Promise.all(['/', '/stores/a', '/stores/b'].map(getCompany)), [
+    'market.example',
+    'market.example~a',
+    'market.example~b',
+  ]);
+  assert.equal(await getCompany('/stores/c'), 'market.example~c');
+  const earlierCount = listQueries().length;
+  assert.equal(await getCompany('/stores/c/items'), 'market.example~c');
+  assert.equal(listQueries().length, earlierCount);
+});
