@@ -40,6 +40,7 @@ while True:
         "served_batch_mbps": 8e-6 * compute_rate('http_response_bytes_total{class="refresh"'),
         "cpu_percent": 100 * compute_rate("cpu"),
         "written_gb_per_day": 86400e-9 * compute_rate("write_bytes"),
+        "disk_read_mb_per_second": 1e-6 * compute_rate("read_bytes"),
         "page_file_gb_per_day": 86400e-9 * compute_rate("section_cache_written_bytes_total"),
         "page_file_gb": 1e-9 * after["section_cache_file_bytes"],
         "rss_anon_mib": after["RssAnon"] / 1024,
