@@ -65,11 +65,14 @@ final class RepairSources {
         RepairSource source = acquireRandom(ready.usable());
         if (source == null && ready.usable().size() == PREFERRED_HOLDER_COUNT) {
             slowExpiryNanosByUrl.values().removeIf(expiryNanos -> expiryNanos - startNanos <= 0);
-            source = acquireRandom(holders.selectHolders(
-                            shard,
-                            2 * PREFERRED_HOLDER_COUNT,
-                            holder -> holder.isHealthy() && !slowExpiryNanosByUrl.containsKey(holder.getUrl()))
-                    .usable());
+            HolderTable.Selection further = holders.selectHolders(
+                    shard,
+                    2 * PREFERRED_HOLDER_COUNT,
+                    holder -> holder.isHealthy() && !slowExpiryNanosByUrl.containsKey(holder.getUrl()));
+            source = acquireRandom(further.usable());
+            if (further.usable().isEmpty() && further.unprobed().isEmpty()) {
+                holders.moveSearchWindow(shard);
+            }
         }
         if (source == null) {
             return null;

@@ -175,6 +175,13 @@ class ShardSourcesTest {
         assertThat(selectSlowHolders(9)).hasSizeGreaterThan(8);
     }
 
+    @Test
+    void everyHolderIsTriedWhileThirtyAreSlow() {
+        assertThat(selectSlowHolders(30))
+                .filteredOn(url -> !url.equals(ORIGIN_URL))
+                .hasSize(30);
+    }
+
     /** Returns the sources that are used in 700 s, while each step takes 7 s for 64 KiB. */
     private Set<String> selectSlowHolders(int holderCount) {
         for (int index = 0; index < holderCount; index++) {

@@ -161,6 +161,15 @@ class UplinkSchedulerTest {
     }
 
     @ParameterizedTest
+    @ValueSource(ints = {1, 8, 200})
+    void repairKeepsItsShareUnderASyncFlood(int addressCount) {
+        Source flooders = new Source(TrafficClass.SYNC, 0, addressCount, 5000, 10_000);
+        Source repair = new Source(TrafficClass.REPAIR, 300, 1, 10, 450_000);
+        simulation.runTraffic(flooders, repair);
+        assertThat(repair.getUplinkShare()).as("of a weight of 8 in 36").isGreaterThan(0.2);
+    }
+
+    @ParameterizedTest
     @CsvSource({"SYNC,2", "SYNC,8", "OPERATIONS,3", "OPERATIONS,200", "WRITE,3", "TIME,3", "FORWARDED,3"})
     void higherClassFloodFromSeveralAddressesLeavesLookupsAndSyncServed(TrafficClass floodedClass, int addressCount) {
         Source flooders = new Source(floodedClass, 0, addressCount, 5000, 10_000);
