@@ -76,3 +76,21 @@ A window that reacts to the kernel's retransmission count might do better, and w
 On loopback, a checkpoint of 2 GiB took 15.5 s instead of 7.8 s, in one run each, because its chunks have 16 KiB instead of 1 MiB.
 
 [write-backpressure.md](write-backpressure.md) has the runs of whole origin nodes on an idle machine.
+
+## Staging large entries
+
+The log commits in order, so a seal waited for the transfer of a large transaction before it. The earlier plan was a new kind of log entry, with a transaction in
+chunks. Every node would then have to keep an incomplete transaction across seals, restarts and checkpoints, and the archive's readers would need it too.
+
+Staging changes no entry. The leader uploads the bytes to the followers at a low priority, and appends the entry once a majority has them. The append is then sent as three
+parts, of which the middle one has already arrived. The link compares the request with the staged bytes, so a follower executes exactly the request that it would
+have got otherwise, and no rule of Raft changes. It costs an entry of 1 MiB or more one round trip; batches of ordinary reviews compress to less than that.
+
+Five nodes, 150 ms and 3% loss, 20 edits/s, and two transactions of 8 MB of random text. One run each on a busy machine:
+
+| | Longest gaps between versions | p99 of the other edits | `write` of the transaction |
+|---|---|---|---|
+| Before | 3.8 and 2.6 s | 7.5 s | 10.0 and 10.9 s |
+| Staged | 1.3 and 1.3 s | 1.6 s | 6.7 and 7.0 s |
+
+The staged run also had the larger initial [window](write-backpressure.md#the-step-from-idle). Below 2 Mbit/s the upload outlasts its timeout, and the seal waits for the rest.

@@ -23,7 +23,7 @@ public interface ReplicatedLog extends AutoCloseable {
      *
      * @return the reply of the leader's state machine, once a majority has fsynced the entry (this node may apply it
      *     later); fails with {@link AppendException} only, and within {@link #APPEND_TIMEOUT} of its arrival at the
-     *     leader
+     *     leader, plus 1 s per 256 KiB for an entry of 1 MiB or more
      */
     CompletableFuture<byte[]> append(byte[] entry);
 

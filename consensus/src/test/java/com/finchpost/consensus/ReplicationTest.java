@@ -119,7 +119,7 @@ class ReplicationTest {
     void largeEntryCommitsOnLinksThatAreTooSlowForItsFirstTimeout() throws Exception {
         try (TestGroup group = new TestGroup(root, 3)) {
             group.formatAndStart();
-            group.limitLinks(400_000);
+            group.limitLinks(150_000);
             byte[] entry = new byte[4 << 20];
             new Random(1).nextBytes(entry);
             awaitCondition()
@@ -132,6 +132,26 @@ class ReplicationTest {
 
             group.limitLinks(Long.MAX_VALUE);
             assertThat(group.awaitIdenticalEntries().contains("after")).isTrue();
+        }
+    }
+
+    @Test
+    void smallEntriesCommitDuringTheTransferOfALargeOne() throws Exception {
+        try (TestGroup group = new TestGroup(root, 3)) {
+            group.formatAndStart();
+            Node leader = group.awaitLeader();
+            group.limitLinks(400_000);
+            String largeEntry = createRandomText(12 << 20);
+
+            CompletableFuture<byte[]> largeAppend = leader.log.append(largeEntry.getBytes(UTF_8));
+            for (int index = 0; index < 3; index++) {
+                leader.log.append(("small " + index).getBytes(UTF_8)).get();
+            }
+            group.limitLinks(Long.MAX_VALUE);
+            largeAppend.get();
+
+            assertThat(group.awaitIdenticalEntries().stream().map(entry -> entry.equals(largeEntry) ? "large" : entry))
+                    .containsSubsequence("small 0", "small 1", "small 2", "large");
         }
     }
 

@@ -26,6 +26,9 @@ public final class Proposer {
     /** Includes the time that added nodes need to replay the log after their checkpoint. */
     private static final Duration MEMBERSHIP_TIMEOUT = Duration.ofMinutes(10);
 
+    /** On a slower link, an entry is appended before its upload has ended. */
+    private static final int MIN_STAGING_BYTES_PER_SECOND = 256 << 10;
+
     public record Membership(List<Member> members, @Nullable List<Member> expectedMembers) {}
 
     private record ForwardedCall(String leaderId, CompletableFuture<byte[]> reply) {}
@@ -61,6 +64,31 @@ public final class Proposer {
         if (!server.isLeader()) {
             throw new AppendException.Refused("node " + nodeId + " is not an established leader");
         }
+        if (!isStaged(method, proposal)) {
+            return submitWithTimeout(server, method, proposal);
+        }
+        return CompletableFuture.completedFuture(proposal)
+                .thenComposeAsync(entry -> stageEntry(server, entry), executor)
+                .completeOnTimeout(null, computeStagingTimeout(method, proposal).toMillis(), TimeUnit.MILLISECONDS)
+                .thenCompose(_ -> submitWithTimeout(server, method, proposal));
+    }
+
+    /** The log commits in order, so a large entry enters it only once a majority has its bytes. */
+    private CompletableFuture<Void> stageEntry(RatisServer server, byte[] entry) {
+        List<String> memberIds = server.getMembers().stream().map(Member::id).toList();
+        return peers.stageEntry(
+                entry, memberIds.stream().filter(id -> !id.equals(nodeId)).toList(), memberIds.size() / 2);
+    }
+
+    private static boolean isStaged(PeerMethod method, byte[] proposal) {
+        return method == PeerMethod.PROPOSE_ENTRY && proposal.length >= PeerClient.MIN_STAGED_BYTES;
+    }
+
+    private static Duration computeStagingTimeout(PeerMethod method, byte[] proposal) {
+        return Duration.ofSeconds(isStaged(method, proposal) ? proposal.length / MIN_STAGING_BYTES_PER_SECOND : 0);
+    }
+
+    private CompletableFuture<byte[]> submitWithTimeout(RatisServer server, PeerMethod method, byte[] proposal) {
         // Ratis blocks the caller, and forever if the server closes before its executor has taken the request.
         return CompletableFuture.completedFuture(proposal)
                 .thenComposeAsync(bytes -> submitToRatis(server, method, bytes), executor)
@@ -84,7 +112,8 @@ public final class Proposer {
         if (!peers.isConnected(leaderId)) {
             throw new AppendException.Refused("node " + nodeId + " has no connection to leader " + leaderId);
         }
-        ForwardedCall call = new ForwardedCall(leaderId, peers.call(leaderId, method, proposal, getTimeout(method)));
+        Duration timeout = getTimeout(method).plus(computeStagingTimeout(method, proposal));
+        ForwardedCall call = new ForwardedCall(leaderId, peers.call(leaderId, method, proposal, timeout));
         forwardedCalls.add(call);
         return call.reply().whenComplete((_, _) -> forwardedCalls.remove(call));
     }

@@ -8,10 +8,14 @@ import java.util.Deque;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.SequencedCollection;
 import java.util.Set;
+import java.util.SortedSet;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.apache.ratis.thirdparty.io.grpc.CallOptions;
@@ -20,7 +24,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Spreads the calls that carry data to one member over many connections, because one CUBIC connection carries only
- * 0.9 Mbit/s at 150 ms and 1% loss. Calls start in the order of their submission, within a {@link TransferWindow}, each on
+ * 0.9 Mbit/s at 150 ms and 1% loss. Calls start by {@link Priority} and then in the order of their submission, within a {@link TransferWindow}, each on
  * the least loaded connection. Connections are opened as concurrent calls need them.
  *
  * <p>A call's timeout counts only time in which no call of the pool completes, so a slow link fails none. An idempotent
@@ -41,6 +45,12 @@ final class ConnectionPool {
     @SuppressWarnings("ArrayRecordComponent") // Never compared.
     record Call(String methodName, byte[] request, CallOptions options, Duration timeout, boolean isIdempotent) {}
 
+    enum Priority {
+        NORMAL,
+        /** For a large transfer that nothing else waits for. */
+        LOW
+    }
+
     private static final class Slot {
         final PeerConnection connection;
         int attemptCount;
@@ -52,6 +62,8 @@ final class ConnectionPool {
 
     private static final class Task {
         final Call call;
+        final Priority priority;
+        final long sequence;
         final CompletableFuture<byte[]> reply = new CompletableFuture<>();
         final long submittedNanos = System.nanoTime();
         /** Those with a pending attempt. */
@@ -62,7 +74,9 @@ final class ConnectionPool {
         long firstAttemptNanos;
         long lastAttemptNanos;
 
-        Task(Call call) {
+        Task(Call call, Priority priority, long sequence) {
+            this.priority = priority;
+            this.sequence = sequence;
             this.call = call;
         }
     }
@@ -71,7 +85,9 @@ final class ConnectionPool {
     private final Slot fallback;
     private final Executor pollExecutor;
     private final TransferWindow window = new TransferWindow();
-    private final Deque<Task> queuedTasks = new ArrayDeque<>();
+    private final AtomicLong nextSequence = new AtomicLong();
+    private final SortedSet<Task> queuedTasks =
+            new TreeSet<>(Comparator.comparing((Task task) -> task.priority).thenComparingLong(task -> task.sequence));
     private final Deque<Task> lateTasks = new ArrayDeque<>();
     private final Set<Task> startedTasks = new LinkedHashSet<>();
 
@@ -92,8 +108,10 @@ final class ConnectionPool {
     }
 
     /** A future fails with DEADLINE_EXCEEDED after its timeout. Cancelling it withdraws a call that has not started. */
-    List<CompletableFuture<byte[]>> submitCalls(List<Call> calls) {
-        List<Task> tasks = calls.stream().map(Task::new).toList();
+    List<CompletableFuture<byte[]>> submitCalls(List<Call> calls, Priority priority) {
+        List<Task> tasks = calls.stream()
+                .map(call -> new Task(call, priority, nextSequence.getAndIncrement()))
+                .toList();
         synchronized (this) {
             queuedTasks.addAll(tasks);
             if (!polling) {
@@ -131,7 +149,7 @@ final class ConnectionPool {
         return repetition != null ? repetition : takeAttempt(queuedTasks);
     }
 
-    private @Nullable Runnable takeAttempt(Deque<Task> tasks) {
+    private @Nullable Runnable takeAttempt(SequencedCollection<Task> tasks) {
         while (!tasks.isEmpty() && tasks.getFirst().reply.isDone()) {
             tasks.removeFirst();
         }

@@ -11,16 +11,18 @@ import com.google.common.primitives.Bytes;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * A request as a {@link CompressedBlock} in fragments, which may arrive in any order and more than once. They have no effect
- * by themselves: the request is executed by the one call that carries its header.
+ * by themselves: the request is executed by the one call that carries its header, or the headers of its consecutive parts.
  *
  * <pre>
  * header   = 16-byte random id || u32 fragment count
@@ -33,6 +35,7 @@ record Fragments(byte[] header, List<byte[]> fragments) {
 
     private static final int HEADER_BYTES = 20;
     private static final int PREFIX_BYTES = HEADER_BYTES + Integer.BYTES;
+    private static final int MAX_PART_COUNT = 3;
     private static final int MAX_COUNT = PeerMethod.MAX_MESSAGE_BYTES / PeerClient.FRAGMENT_BYTES + 1;
 
     /** Returns the name of the gRPC method that executes {@code method} on the request that a header names. */
@@ -64,9 +67,16 @@ record Fragments(byte[] header, List<byte[]> fragments) {
                         .toList());
     }
 
-    static byte[] joinContents(List<byte[]> contents) throws IOException {
+    /** Returns the request whose {@code parts} have these fragment contents. */
+    static byte[] joinContents(List<List<byte[]>> parts) throws IOException {
         try {
-            return CompressedBlock.decode(Bytes.concat(contents.toArray(byte[][]::new)), PeerMethod.MAX_MESSAGE_BYTES);
+            List<byte[]> decoded = new ArrayList<>();
+            int remainingBytes = PeerMethod.MAX_MESSAGE_BYTES;
+            for (List<byte[]> contents : parts) {
+                decoded.add(CompressedBlock.decode(Bytes.concat(contents.toArray(byte[][]::new)), remainingBytes));
+                remainingBytes -= decoded.getLast().length;
+            }
+            return decoded.size() == 1 ? decoded.getFirst() : Bytes.concat(decoded.toArray(byte[][]::new));
         } catch (VerificationException e) {
             throw new IOException("the fragments of a request are malformed: " + e.getMessage(), e);
         }
@@ -119,11 +129,25 @@ record Fragments(byte[] header, List<byte[]> fragments) {
         }
 
         /** Completes with the argument of {@link #joinContents}. Cancelling the future discards the fragments. */
-        CompletableFuture<List<byte[]>> takeContents(byte[] encodedHeader) {
-            Header header = Header.read(ByteBuffer.wrap(encodedHeader));
-            CompletableFuture<List<byte[]>> contents =
-                    assemblies.getUnchecked(header).contents();
-            var _ = contents.whenComplete((_, _) -> assemblies.invalidate(header));
+        CompletableFuture<List<List<byte[]>>> takeContents(byte[] encodedHeaders) {
+            int partCount = encodedHeaders.length / HEADER_BYTES;
+            checkArgument(
+                    partCount > 0 && partCount <= MAX_PART_COUNT && encodedHeaders.length % HEADER_BYTES == 0,
+                    "the headers have %s bytes; expected 1 to %s times %s",
+                    encodedHeaders.length,
+                    MAX_PART_COUNT,
+                    HEADER_BYTES);
+            ByteBuffer buffer = ByteBuffer.wrap(encodedHeaders);
+            List<Header> headers =
+                    Stream.generate(() -> Header.read(buffer)).limit(partCount).toList();
+            List<CompletableFuture<List<byte[]>>> parts = headers.stream()
+                    .map(header -> assemblies.getUnchecked(header).contents())
+                    .toList();
+            CompletableFuture<List<List<byte[]>>> contents = CompletableFuture.allOf(
+                            parts.toArray(CompletableFuture[]::new))
+                    .thenApply(_ ->
+                            parts.stream().map(CompletableFuture::resultNow).toList());
+            var _ = contents.whenComplete((_, _) -> assemblies.invalidateAll(headers));
             return contents;
         }
     }

@@ -19,6 +19,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import org.apache.ratis.thirdparty.io.grpc.CallOptions;
@@ -34,6 +35,9 @@ public final class PeerClient implements AutoCloseable {
 
     /** About what CUBIC sends in one round trip at 1% loss. */
     public static final int FRAGMENT_BYTES = 16 << 10;
+
+    /** A smaller entry delays the next one by at most about a second at 3% loss. */
+    public static final int MIN_STAGED_BYTES = 1 << 20;
 
     /** Closes an unused connection before a firewall forgets it. */
     private static final Duration IDLE_TIMEOUT = Duration.ofMinutes(1);
@@ -90,6 +94,28 @@ public final class PeerClient implements AutoCloseable {
                 method,
                 link -> link.submitCall(
                         new ConnectionPool.Call(method.name(), request, CallOptions.DEFAULT, timeout, true)));
+    }
+
+    /**
+     * Uploads {@code entry} to each member behind all other calls, so that a later append of it carries only a reference.
+     * Compresses on the calling thread.
+     *
+     * @return completes when {@code requiredCount} members have the entry, or every upload has ended
+     */
+    public CompletableFuture<Void> stageEntry(byte[] entry, List<String> memberIds, int requiredCount) {
+        CompletableFuture<Void> result = new CompletableFuture<>();
+        AtomicInteger stagedCount = new AtomicInteger();
+        Fragments fragments = Fragments.splitRequest(entry);
+        CompletableFuture<?>[] uploads = memberIds.stream()
+                .flatMap(id -> findLink(id).stream())
+                .map(link -> link.stageEntry(entry, fragments).thenAccept(isStaged -> {
+                    if (isStaged && stagedCount.incrementAndGet() >= requiredCount) {
+                        result.complete(null);
+                    }
+                }))
+                .toArray(CompletableFuture[]::new);
+        var _ = CompletableFuture.allOf(uploads).thenRun(() -> result.complete(null));
+        return result;
     }
 
     private CompletableFuture<byte[]> startCall(

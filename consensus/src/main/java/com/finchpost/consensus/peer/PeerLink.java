@@ -1,13 +1,16 @@
 package com.finchpost.consensus.peer;
 
 import com.finchpost.consensus.ReplicatedLog;
+import com.finchpost.consensus.peer.ConnectionPool.Priority;
 import com.google.common.collect.Comparators;
+import com.google.common.primitives.Bytes;
 import com.google.common.util.concurrent.MoreExecutors;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.apache.ratis.thirdparty.io.grpc.CallOptions;
@@ -32,6 +35,7 @@ final class PeerLink {
     private final Executor compressionExecutor;
 
     private final TransferTimeouts legacyTimeouts = new TransferTimeouts();
+    private final StagedEntries stagedEntries = new StagedEntries();
     private volatile boolean pathUnverified;
 
     PeerLink(String serviceName, Supplier<ManagedChannel> channelFactory, Executor executor) {
@@ -47,7 +51,7 @@ final class PeerLink {
             CompletableFuture<byte[]> reply = new CompletableFuture<>();
             compressionExecutor.execute(() -> {
                 try {
-                    callWithFragments(method, Fragments.splitRequest(request), timeout, reply);
+                    callWithFragments(method, uploadRequest(method, request, timeout), timeout, reply);
                 } catch (RuntimeException e) {
                     reply.completeExceptionally(e);
                 }
@@ -70,15 +74,40 @@ final class PeerLink {
                 });
     }
 
-    private void callWithFragments(
-            PeerMethod method, Fragments fragments, Duration timeout, CompletableFuture<byte[]> reply) {
-        Duration stallTimeout = Comparators.min(timeout, MAX_UPLOAD_STALL);
-        List<CompletableFuture<byte[]>> uploads = pool.submitCalls(fragments.fragments().stream()
+    /** Uploads {@code entry} ahead of its append, as {@link StagedEntries#addEntry} does. */
+    CompletableFuture<Boolean> stageEntry(byte[] entry, Fragments fragments) {
+        return supportsPipelining()
+                ? stagedEntries.addEntry(entry, () -> uploadFragments(fragments, MAX_UPLOAD_STALL, Priority.LOW))
+                : CompletableFuture.completedFuture(false);
+    }
+
+    /** Returns the uploads of the consecutive parts of {@code request}. */
+    private List<Upload> uploadRequest(PeerMethod method, byte[] request, Duration timeout) {
+        Priority priority = method == PeerMethod.PROPOSE_ENTRY && request.length >= PeerClient.MIN_STAGED_BYTES
+                ? Priority.LOW
+                : Priority.NORMAL;
+        Function<byte[], Upload> uploader = part ->
+                uploadFragments(Fragments.splitRequest(part), Comparators.min(timeout, MAX_UPLOAD_STALL), priority);
+        return stagedEntries
+                .takeMatch(request)
+                .map(match -> List.of(uploader.apply(match.prefix()), match.upload(), uploader.apply(match.suffix())))
+                .orElseGet(() -> List.of(uploader.apply(request)));
+    }
+
+    private Upload uploadFragments(Fragments fragments, Duration stallTimeout, Priority priority) {
+        List<ConnectionPool.Call> calls = fragments.fragments().stream()
                 .map(fragment -> new ConnectionPool.Call(
                         Fragments.WRITE_METHOD_NAME, fragment, CallOptions.DEFAULT, stallTimeout, true))
-                .toList());
-        CompletableFuture<byte[]> call =
-                control.call(Fragments.getMethodName(method), fragments.header(), CallOptions.DEFAULT);
+                .toList();
+        return new Upload(fragments.header(), pool.submitCalls(calls, priority));
+    }
+
+    private void callWithFragments(
+            PeerMethod method, List<Upload> parts, Duration timeout, CompletableFuture<byte[]> reply) {
+        List<CompletableFuture<byte[]>> uploads =
+                parts.stream().flatMap(part -> part.calls().stream()).toList();
+        byte[] headers = Bytes.concat(parts.stream().map(Upload::header).toArray(byte[][]::new));
+        CompletableFuture<byte[]> call = control.call(Fragments.getMethodName(method), headers, CallOptions.DEFAULT);
         var _ = call.whenComplete((content, failure) -> {
             var _ = failure == null ? reply.complete(content) : reply.completeExceptionally(failure);
         });
@@ -119,7 +148,7 @@ final class PeerLink {
     }
 
     CompletableFuture<byte[]> submitCall(ConnectionPool.Call call) {
-        return pool.submitCalls(List.of(call)).getFirst();
+        return pool.submitCalls(List.of(call), Priority.NORMAL).getFirst();
     }
 
     void openSpareConnections() {

@@ -60,7 +60,7 @@ public final class PeerServer implements AutoCloseable {
                 executor.execute(() -> respond(response, () -> handler.handleCall(method, request)));
             });
             addMethod.accept(Fragments.getMethodName(method), (header, response) -> {
-                CompletableFuture<List<byte[]>> contents = assembler.takeContents(header);
+                CompletableFuture<List<List<byte[]>>> contents = assembler.takeContents(header);
                 setCancelHandler(response, () -> contents.cancel(false));
                 var _ = contents.thenAccept(complete -> executor.execute(
                         () -> respond(response, () -> handler.handleCall(method, Fragments.joinContents(complete)))));

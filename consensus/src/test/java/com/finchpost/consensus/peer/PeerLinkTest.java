@@ -8,6 +8,8 @@ import com.finchpost.consensus.LogConfig;
 import com.finchpost.consensus.Member;
 import com.finchpost.transport.LoopbackPorts;
 import com.google.common.hash.Hashing;
+import com.google.common.primitives.Bytes;
+import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -16,11 +18,15 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import org.apache.ratis.thirdparty.io.grpc.CallOptions;
 import org.apache.ratis.thirdparty.io.grpc.Channel;
@@ -122,7 +128,7 @@ class PeerLinkTest {
         Fragments.Assembler assembler = new Fragments.Assembler();
 
         arrivals.forEach(assembler::addFragment);
-        CompletableFuture<List<byte[]>> contents = assembler.takeContents(fragments.header());
+        CompletableFuture<List<List<byte[]>>> contents = assembler.takeContents(fragments.header());
         assertThat(contents).isNotDone();
         assembler.addFragment(fragments.fragments().getFirst());
 
@@ -157,6 +163,72 @@ class PeerLinkTest {
 
         assertThat(link.call(METHOD, request, TIMEOUT).get()).isEqualTo(hashRequest(request));
         assertThat(executionCount).hasValue(1);
+    }
+
+    @Test
+    void stagedEntryIsUploadedOnceAndUsedOnlyByARequestThatContainsIt() throws Exception {
+        startServer();
+        Set<String> uploadedIds = ConcurrentHashMap.newKeySet();
+        PeerLink link = openLink(_ -> createBuilder(port)
+                .intercept(interceptFragments(
+                        fragment -> uploadedIds.add(HexFormat.of().formatHex(fragment, 0, 24)))));
+        byte[] entry = createRequest(20 * PeerClient.FRAGMENT_BYTES);
+        byte[] request = Bytes.concat(createRequest(50), entry, createRequest(10));
+        byte[] otherRequest = request.clone();
+        otherRequest[request.length / 2]++;
+        assertThat(link.stageEntry(entry, Fragments.splitRequest(entry)).get()).isTrue();
+
+        List<Integer> fragmentCounts = new ArrayList<>();
+        for (byte[] sent : List.of(otherRequest, request, request)) {
+            int countBefore = uploadedIds.size();
+            assertThat(link.call(METHOD, sent, TIMEOUT).get()).isEqualTo(hashRequest(sent));
+            fragmentCounts.add(uploadedIds.size() - countBefore);
+        }
+
+        assertThat(fragmentCounts).containsExactly(21, 2, 21);
+    }
+
+    @Test
+    void requestOvertakesTheUploadOfAStagedEntry() throws Exception {
+        startServer();
+        byte[] entry = createRequest(PeerMethod.MAX_MESSAGE_BYTES / 2);
+        Fragments staged = Fragments.splitRequest(entry);
+        AtomicInteger stagedCount = new AtomicInteger();
+        CompletableFuture<Integer> stagedCountAtRequest = new CompletableFuture<>();
+        PeerLink link = openLink(_ -> createBuilder(port).intercept(interceptFragments(fragment -> {
+            if (Bytes.indexOf(fragment, staged.header()) != 0) {
+                stagedCountAtRequest.complete(stagedCount.get());
+            }
+            stagedCount.incrementAndGet();
+            if (!stagedCountAtRequest.isDone()) {
+                // A slow link.
+                Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(20));
+            }
+        })));
+
+        CompletableFuture<Boolean> upload = link.stageEntry(entry, staged);
+        assertCallSucceeds(link, createRequest(2_000));
+
+        assertThat(stagedCountAtRequest.get()).isLessThan(staged.fragments().size() / 2);
+        assertThat(upload.get()).isTrue();
+    }
+
+    private static ClientInterceptor interceptFragments(Consumer<byte[]> listener) {
+        return new ClientInterceptor() {
+            @Override
+            public <Q, R> ClientCall<Q, R> interceptCall(
+                    MethodDescriptor<Q, R> method, CallOptions options, Channel channel) {
+                return new SimpleForwardingClientCall<>(channel.newCall(method, options)) {
+                    @Override
+                    public void sendMessage(Q message) {
+                        if (method.getBareMethodName().equals(Fragments.WRITE_METHOD_NAME)) {
+                            listener.accept((byte[]) message);
+                        }
+                        super.sendMessage(message);
+                    }
+                };
+            }
+        };
     }
 
     @Test
