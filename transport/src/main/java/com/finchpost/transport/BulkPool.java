@@ -1,5 +1,7 @@
 package com.finchpost.transport;
 
+import static java.util.Objects.requireNonNull;
+
 import com.finchpost.transport.TransportException.Reason;
 import io.netty.channel.EventLoop;
 import java.util.ArrayList;
@@ -61,6 +63,7 @@ final class BulkPool {
         BulkTransfer transfer = new BulkTransfer(this, request, target);
         loop.execute(() -> {
             transfers.add(transfer);
+            controller.raiseMinLimit(requireNonNull(request.bulk()).minConnectionLimit());
             transfer.sendRequest(selectSubflow(), controller.getPartBytes());
             scheduleCheck();
         });

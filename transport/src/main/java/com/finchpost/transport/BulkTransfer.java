@@ -123,7 +123,7 @@ final class BulkTransfer {
 
     void checkTimeouts() {
         long now = System.nanoTime();
-        Duration stallTimeout = requireNonNull(request.stallTimeout());
+        Duration stallTimeout = requireNonNull(request.bulk()).stallTimeout();
         if (now - startNanos >= request.timeout().toNanos()) {
             fail(
                     Reason.TIMEOUT,

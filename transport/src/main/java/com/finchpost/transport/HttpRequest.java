@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param timeout for everything from name resolution to the last byte of the response; 10 s by default
  * @param maxResponseBytes limit of the response body; 1 MiB by default
  * @param memory a fork of it is charged for the response body while that arrives
- * @param stallTimeout not null for a {@linkplain #asBulk bulk} request
+ * @param bulk not null for a {@linkplain #asBulk bulk} request
  */
 @SuppressWarnings("ArrayRecordComponent")
 public record HttpRequest(
@@ -26,10 +26,13 @@ public record HttpRequest(
         int maxResponseBytes,
         MemoryAccount memory,
         ProgressListener progress,
-        @Nullable Duration stallTimeout) {
+        @Nullable BulkOptions bulk) {
     private static final Duration DEFAULT_TIMEOUT = Duration.ofSeconds(10);
     private static final int DEFAULT_MAX_RESPONSE_BYTES = 1 << 20;
     private static final int MAX_GET_PARAMETER_LENGTH = 6_000;
+
+    /** The arguments of {@link #asBulk(Duration, int)}. */
+    public record BulkOptions(Duration stallTimeout, int minConnectionLimit) {}
 
     public static HttpRequest get(String url) {
         return of("GET", url, new byte[0]);
@@ -69,23 +72,23 @@ public record HttpRequest(
                 maxResponseBytes,
                 memory,
                 progress,
-                stallTimeout);
+                bulk);
     }
 
     public HttpRequest withTimeout(Duration timeout) {
-        return new HttpRequest(method, url, headers, body, timeout, maxResponseBytes, memory, progress, stallTimeout);
+        return new HttpRequest(method, url, headers, body, timeout, maxResponseBytes, memory, progress, bulk);
     }
 
     public HttpRequest withMaxResponseBytes(int maxResponseBytes) {
-        return new HttpRequest(method, url, headers, body, timeout, maxResponseBytes, memory, progress, stallTimeout);
+        return new HttpRequest(method, url, headers, body, timeout, maxResponseBytes, memory, progress, bulk);
     }
 
     public HttpRequest withMemory(MemoryAccount memory) {
-        return new HttpRequest(method, url, headers, body, timeout, maxResponseBytes, memory, progress, stallTimeout);
+        return new HttpRequest(method, url, headers, body, timeout, maxResponseBytes, memory, progress, bulk);
     }
 
     public HttpRequest withProgress(ProgressListener progress) {
-        return new HttpRequest(method, url, headers, body, timeout, maxResponseBytes, memory, progress, stallTimeout);
+        return new HttpRequest(method, url, headers, body, timeout, maxResponseBytes, memory, progress, bulk);
     }
 
     /**
@@ -94,7 +97,13 @@ public record HttpRequest(
      * {@link #timeout} can be generous.
      */
     public HttpRequest asBulk(Duration stallTimeout) {
-        return new HttpRequest(method, url, headers, body, timeout, maxResponseBytes, memory, progress, stallTimeout);
+        return asBulk(stallTimeout, 1);
+    }
+
+    /** Also raises the lower bound of the endpoint's connection limit for good, which trades connections for latency. */
+    public HttpRequest asBulk(Duration stallTimeout, int minConnectionLimit) {
+        var options = new BulkOptions(stallTimeout, minConnectionLimit);
+        return new HttpRequest(method, url, headers, body, timeout, maxResponseBytes, memory, progress, options);
     }
 
     /** Omits the path and headers, which hold queries and credentials. */

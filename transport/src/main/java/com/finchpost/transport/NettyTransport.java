@@ -50,7 +50,7 @@ public final class NettyTransport implements HttpTransport {
             if (closed) {
                 pool.close();
             }
-            if (request.stallTimeout() != null) {
+            if (request.bulk() != null) {
                 return bulkPoolsByPrefix
                         .computeIfAbsent(prefix, _ -> new BulkPool(pool, () -> createPool(prefix, pool.getLoop())))
                         .submit(request, target);

@@ -4,7 +4,7 @@ import java.util.concurrent.TimeUnit;
 
 /**
  * Chooses the connection limit and part size for bulk transfers from one endpoint, by hill climbing on their throughput.
- * It tries the next higher and lower limit in turn, and keeps the higher of two only if that is clearly faster and the
+ * It probes higher and lower limits on separate schedules, and keeps the higher of two only if that is clearly faster and the
  * lower is not fast enough. Time passes only while a body is in transfer. Not thread-safe. See journal/bulk-transfers.md.
  */
 final class ParallelismController {
@@ -20,6 +20,9 @@ final class ParallelismController {
     /** Not measured after a change of the limit: handshakes, slow start, and the parts that are already in transfer. */
     private static final double WARMUP_SECONDS = 0.5;
 
+    /** A higher limit is rejected only after this many samples, since a lost handshake packet outlasts the warm-up. */
+    private static final int HIGHER_PROBE_SAMPLES = 2;
+
     private static final int MIN_PROBE_INTERVAL_SAMPLES = 2;
     private static final int MAX_PROBE_INTERVAL_SAMPLES = 32;
 
@@ -30,21 +33,38 @@ final class ParallelismController {
     private static final int MAX_PART_BYTES = 2 * 1024 * 1024;
 
     private int limitIndex;
+    private int minLimitIndex;
 
     /** Differs from {@link #limitIndex} during a probe. */
     private int baselineIndex;
 
     private double baselineBytesPerSecond;
     private double connectionBytesPerSecond = INITIAL_PART_BYTES / PART_SECONDS;
-    private int probeDirection = 1;
     private int probeIntervalSamples = MIN_PROBE_INTERVAL_SAMPLES;
-    private int samplesUntilProbe;
+    private int samplesUntilHigherProbe;
+
+    /** A lower limit is tried rarely, because trying it costs throughput and saves only connections. */
+    private int samplesUntilLowerProbe = MAX_PROBE_INTERVAL_SAMPLES;
+
     private boolean warmingUp = true;
+    private int probeSampleCount;
     private double sampleBytes;
     private double sampleSeconds;
 
     int getConnectionLimit() {
         return CONNECTION_LIMITS[limitIndex];
+    }
+
+    /** From now on, the limit is at least {@code connectionCount}, or the highest one. */
+    void raiseMinLimit(int connectionCount) {
+        while (minLimitIndex < CONNECTION_LIMITS.length - 1 && CONNECTION_LIMITS[minLimitIndex] < connectionCount) {
+            minLimitIndex++;
+        }
+        if (Math.min(baselineIndex, limitIndex) < minLimitIndex) {
+            connectionBytesPerSecond *= (double) getConnectionLimit() / CONNECTION_LIMITS[minLimitIndex];
+            setLimitIndex(minLimitIndex);
+            baselineIndex = minLimitIndex;
+        }
     }
 
     int getPartBytes() {
@@ -68,36 +88,57 @@ final class ParallelismController {
             warmingUp = false;
         } else if (limitIndex != baselineIndex) {
             finishProbe(bytesPerSecond);
-        } else if (--samplesUntilProbe <= 0) {
-            startProbe(bytesPerSecond);
+        } else if (--samplesUntilLowerProbe <= 0) {
+            startLowerProbe(bytesPerSecond);
+        } else if (--samplesUntilHigherProbe <= 0) {
+            startHigherProbe(bytesPerSecond);
         }
     }
 
-    private void startProbe(double bytesPerSecond) {
-        int nextIndex = limitIndex + probeDirection;
-        if (nextIndex < 0
-                || nextIndex == CONNECTION_LIMITS.length
-                || (probeDirection > 0 && bytesPerSecond >= SUFFICIENT_BYTES_PER_SECOND)) {
-            reverseDirection();
-        } else {
+    /** Skips the limits that cannot reach a third of the sufficient rate even if throughput scales linearly. */
+    private void startHigherProbe(double bytesPerSecond) {
+        int lastIndex = CONNECTION_LIMITS.length - 1;
+        if (limitIndex < lastIndex && bytesPerSecond < SUFFICIENT_BYTES_PER_SECOND) {
+            int index = limitIndex + 1;
+            while (index < lastIndex
+                    && connectionBytesPerSecond * CONNECTION_LIMITS[index] < SUFFICIENT_BYTES_PER_SECOND / 3.0) {
+                index++;
+            }
             baselineBytesPerSecond = bytesPerSecond;
-            setLimitIndex(nextIndex);
+            setLimitIndex(index);
+        }
+    }
+
+    private void startLowerProbe(double bytesPerSecond) {
+        samplesUntilLowerProbe = MAX_PROBE_INTERVAL_SAMPLES;
+        if (limitIndex > minLimitIndex) {
+            baselineBytesPerSecond = bytesPerSecond;
+            setLimitIndex(limitIndex - 1);
         }
     }
 
     private void finishProbe(double bytesPerSecond) {
-        boolean accepted = probeDirection > 0
-                ? isHigherLimitNeeded(baselineBytesPerSecond, bytesPerSecond)
-                : !isHigherLimitNeeded(bytesPerSecond, baselineBytesPerSecond);
-        if (accepted) {
-            baselineIndex = limitIndex;
-            probeIntervalSamples = MIN_PROBE_INTERVAL_SAMPLES;
-            startProbe(bytesPerSecond);
-        } else {
+        boolean isHigher = limitIndex > baselineIndex;
+        if (isHigher && isHigherLimitNeeded(baselineBytesPerSecond, bytesPerSecond)) {
+            acceptProbe();
+            startHigherProbe(bytesPerSecond);
+        } else if (!isHigher && !isHigherLimitNeeded(bytesPerSecond, baselineBytesPerSecond)) {
+            acceptProbe();
+            startLowerProbe(bytesPerSecond);
+        } else if (!isHigher || ++probeSampleCount == HIGHER_PROBE_SAMPLES) {
             setLimitIndex(baselineIndex);
-            probeIntervalSamples = Math.min(2 * probeIntervalSamples, MAX_PROBE_INTERVAL_SAMPLES);
-            reverseDirection();
+            if (isHigher) {
+                samplesUntilHigherProbe = probeIntervalSamples;
+                probeIntervalSamples = Math.min(2 * probeIntervalSamples, MAX_PROBE_INTERVAL_SAMPLES);
+            }
         }
+    }
+
+    private void acceptProbe() {
+        baselineIndex = limitIndex;
+        probeIntervalSamples = MIN_PROBE_INTERVAL_SAMPLES;
+        samplesUntilHigherProbe = MIN_PROBE_INTERVAL_SAMPLES;
+        samplesUntilLowerProbe = MAX_PROBE_INTERVAL_SAMPLES;
     }
 
     private static boolean isHigherLimitNeeded(double lowerBytesPerSecond, double higherBytesPerSecond) {
@@ -105,14 +146,9 @@ final class ParallelismController {
                 && higherBytesPerSecond >= MIN_GAIN * lowerBytesPerSecond;
     }
 
-    /** A lower limit is tried rarely, because trying it costs throughput and saves only connections. */
-    private void reverseDirection() {
-        probeDirection = -probeDirection;
-        samplesUntilProbe = probeDirection < 0 && limitIndex > 0 ? MAX_PROBE_INTERVAL_SAMPLES : probeIntervalSamples;
-    }
-
     private void setLimitIndex(int index) {
         limitIndex = index;
+        probeSampleCount = 0;
         warmingUp = true;
     }
 }

@@ -23,6 +23,27 @@ class ParallelismControllerTest {
     }
 
     @Test
+    void probeThatFailsByChanceIsRepeatedSoon() {
+        // No limit above 4 gains anything at first, as if the new connections had lost their handshakes.
+        simulateTransfer(6, count -> 6 * Math.min(count, 4));
+        assertThat(simulateTransfer(10, count -> 6 * count).count(16)).isGreaterThan(50);
+    }
+
+    @Test
+    void probeOutlastsSlowHandshakes() {
+        simulateTransfer(3, _ -> 1);
+        simulateTransfer(2, count -> count);
+        assertThat(controller.getConnectionLimit()).isEqualTo(48);
+    }
+
+    @Test
+    void minimumLimitHoldsFromTheStartAndOnAFastLink() {
+        controller.raiseMinLimit(16);
+        assertThat(controller.getPartBytes()).isEqualTo(SplitHeader.MIN_PART_BYTES);
+        assertThat(simulateTransfer(300, _ -> 100).elementSet()).containsExactly(16);
+    }
+
+    @Test
     void fastLinkGetsOneConnectionAndLargeParts() {
         assertThat(simulateTransfer(300, count -> 100 * count).elementSet()).containsExactly(1);
         assertThat(controller.getPartBytes()).isGreaterThan(1 << 20);

@@ -129,7 +129,7 @@ final class RepairSources {
     /** Leaves half of the steps to mirrors, whose progress ends the fallback. */
     @Nullable
     RepairSource acquireFallbackOrigin() {
-        return acquireOrigin(RepairRunner.MAX_PARALLEL_STEPS / 2);
+        return acquireOrigin(RepairRunner.BASE_PARALLEL_STEPS / 2);
     }
 
     void recordProgress(RepairSource.StepResult result) {

@@ -93,7 +93,7 @@ final class ShardSources {
         if (source == null) {
             source = acquireUnreadyHolder(shard);
         }
-        return source == null && seedsFromOrigin ? sources.acquireOrigin(RepairRunner.MAX_PARALLEL_STEPS) : source;
+        return source == null && seedsFromOrigin ? sources.acquireOrigin(RepairRunner.BASE_PARALLEL_STEPS) : source;
     }
 
     synchronized void finishRepair() {

@@ -22,8 +22,8 @@ import org.jspecify.annotations.Nullable;
  * #runPass}; the other methods are thread-safe.
  */
 public final class StoreRepairer {
-    /** Bounds how long other shards and corruption reports wait. Each slice ends with a wait for its slowest step. */
-    private static final Duration TIME_SLICE = Duration.ofSeconds(8);
+    /** Bounds how long earlier shards wait. Each slice ends with a wait for its slowest step, of up to 2 s on a long link. */
+    private static final Duration TIME_SLICE = Duration.ofSeconds(30);
 
     private final RepairRunner runner;
     private final BooleanSupplier isPassObsolete;

@@ -64,7 +64,7 @@ class ShardSourcesTest {
     void seedingMirrorGivesTheOriginOverFourStepsOnlyIfNoMirrorTakesThem() {
         addUnreadyHolders(1);
         ShardSources sources = createSources(false);
-        for (int index = 0; index < RepairRunner.MAX_PARALLEL_STEPS; index++) {
+        for (int index = 0; index < RepairRunner.BASE_PARALLEL_STEPS; index++) {
             sources.acquireSource(SHARD, /* nearlyComplete= */ true)
                     .release()
                     .accept(new RepairSource.StepResult(PeerOutcome.VERIFIED, 1 << 19, ""));
@@ -191,7 +191,7 @@ class ShardSourcesTest {
         Set<String> selectedUrls = new HashSet<>();
         for (int round = 0; round < 100; round++) {
             List<RepairSource> steps = Stream.generate(() -> sources.acquireSource(SHARD, /* nearlyComplete= */ false))
-                    .limit(RepairRunner.MAX_PARALLEL_STEPS)
+                    .limit(RepairRunner.BASE_PARALLEL_STEPS)
                     .takeWhile(Objects::nonNull)
                     .toList();
             fleet.scheduler.advanceTime(Duration.ofSeconds(7));
@@ -209,14 +209,14 @@ class ShardSourcesTest {
         ShardSources sources = createSources(true);
         var small = new RepairSource.StepResult(PeerOutcome.VERIFIED, 1000, "");
         var large = new RepairSource.StepResult(PeerOutcome.VERIFIED, 1 << 19, "");
-        assertThat(Stream.of(small, large, large, large, small).map(result -> runAllSteps(sources, result)))
-                .containsExactly(2, 2, 4, 8, 12);
+        assertThat(Stream.of(small, large, large, large, large, small).map(result -> runAllSteps(sources, result)))
+                .containsExactly(2, 2, 4, 8, 16, 24);
 
         sources.acquireSource(SHARD, /* nearlyComplete= */ false)
                 .release()
                 .accept(new RepairSource.StepResult(PeerOutcome.BUSY, 0, ""));
         fleet.scheduler.advanceTime(Duration.ofSeconds(1));
-        assertThat(runAllSteps(sources, small)).isEqualTo(6);
+        assertThat(runAllSteps(sources, small)).isEqualTo(12);
     }
 
     /** Returns how many steps the sources allow at once. */

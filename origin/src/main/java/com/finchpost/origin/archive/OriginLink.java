@@ -19,6 +19,10 @@ final class OriginLink implements AutoCloseable {
     private static final Duration MAX_RETRY_DELAY = Duration.ofMillis(500);
     private static final Duration LOG_TIMEOUT = Duration.ofMinutes(5);
     private static final Duration STALL_TIMEOUT = Duration.ofSeconds(10);
+
+    /** Roots wait for these transfers. At 150 ms and 1% loss, one connection needs about a second for a second's edits. */
+    private static final int MIN_CONNECTION_LIMIT = 16;
+
     private static final int MAX_STATE_BYTES = 1 << 20;
 
     /** A checkpoint is created within this many versions of its request. */
@@ -80,7 +84,7 @@ final class OriginLink implements AutoCloseable {
         return context.logTransport()
                 .send(authorizeRequest(HttpRequest.get(url + target))
                         .withTimeout(LOG_TIMEOUT)
-                        .asBulk(STALL_TIMEOUT)
+                        .asBulk(STALL_TIMEOUT, MIN_CONNECTION_LIMIT)
                         .withMaxResponseBytes(LogBatch.MAX_CONTENT_BYTES));
     }
 

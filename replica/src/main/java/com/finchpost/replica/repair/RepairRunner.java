@@ -7,6 +7,7 @@ import com.finchpost.protocol.VerificationException;
 import com.finchpost.replica.PeerOutcome;
 import com.finchpost.server.Metrics;
 import com.finchpost.transport.HttpTransport;
+import com.google.common.base.Stopwatch;
 import com.google.common.base.Throwables;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
@@ -29,7 +30,10 @@ import org.jspecify.annotations.Nullable;
 /** Runs the steps of a {@link RepairJob} in parallel, each against the source that a selector chooses. Thread-safe. */
 public final class RepairRunner {
     /** A step takes about a second on a long, lossy link, and carries 4 Mbit. See journal/bulk-transfers.md. */
-    public static final int MAX_PARALLEL_STEPS = 12;
+    public static final int BASE_PARALLEL_STEPS = 12;
+
+    /** The upper bound of the {@link StepWindow}. */
+    public static final int MAX_PARALLEL_STEPS = 24;
 
     /** How often a free worker looks for a source while other steps are running. */
     private static final long POLL_INTERVAL_MILLIS = 100;
@@ -37,11 +41,12 @@ public final class RepairRunner {
     private final HttpTransport transport;
     private final Metrics metrics;
     private final LongAdder transferredBytes;
+    private final StepWindow window = new StepWindow();
 
     /** A job with its sources. {@code endListener} runs once the job has no running step and gets no further one. */
     public record Task(RepairJob job, RepairSource.Selector sources, Runnable endListener) {}
 
-    private record FinishedStep(Task task, PeerOutcome outcome) {}
+    private record FinishedStep(Task task, PeerOutcome outcome, Duration duration) {}
 
     public RepairRunner(HttpTransport transport, Metrics metrics) {
         this.transport = transport;
@@ -88,7 +93,7 @@ public final class RepairRunner {
         Multiset<Task> runningSteps = HashMultiset.create();
         try {
             while (true) {
-                boolean mayStart = runningSteps.size() < MAX_PARALLEL_STEPS && !stopCondition.getAsBoolean();
+                boolean mayStart = runningSteps.size() < window.getSize() && !stopCondition.getAsBoolean();
                 Task waiting = activeTasks.stream()
                         .filter(task -> task.job().hasPendingStep())
                         .findFirst()
@@ -97,7 +102,9 @@ public final class RepairRunner {
                         mayStart && waiting != null ? waiting.sources().acquireSource() : null;
                 if (waiting != null && source != null) {
                     RepairJob.Step step = takeStep(waiting.job(), source);
-                    var _ = completions.submit(() -> new FinishedStep(waiting, runStep(step, source)));
+                    Stopwatch stepTime = Stopwatch.createStarted();
+                    var _ = completions.submit(
+                            () -> new FinishedStep(waiting, runStep(step, source), stepTime.elapsed()));
                     runningSteps.add(waiting);
                     continue;
                 }
@@ -112,6 +119,10 @@ public final class RepairRunner {
                 } else {
                     Future<FinishedStep> finished = completions.poll(POLL_INTERVAL_MILLIS, MILLISECONDS);
                     if (finished != null) {
+                        window.recordStep(
+                                finished.get().duration(),
+                                finished.get().outcome() == PeerOutcome.VERIFIED,
+                                runningSteps.size());
                         runningSteps.remove(finished.get().task());
                         metrics.registerCounter(
                                         "finchpost_repair_steps_total",

@@ -31,7 +31,7 @@ public record InterceptingTransport(HttpTransport delegate, ResponseFault fault,
                 request.maxResponseBytes(),
                 request.memory(),
                 request.progress(),
-                request.stallTimeout());
+                request.bulk());
     }
 
     @Override
