@@ -17,13 +17,18 @@ final class CommitWindow {
     /** The lower bound for {@link #CONGESTION_DURATION} after a late commit or a failure. One connection with 150 ms and 3% loss carries this in about a second. */
     static final int MIN_BYTES = 64 << 10;
 
-    /** The lower bound at other times, so that an idle node accepts the usual load at once. */
-    static final int INITIAL_BYTES = 256 << 10;
+    /** The lower bound until {@link #SLOW_LINK_DURATION} after a late commit, so that an idle node accepts the usual load at once. */
+    static final int SLOW_LINK_BYTES = 256 << 10;
+
+    /** The lower bound at other times. A step to 3,000 edits/s then needs two round trips of growth instead of four. */
+    static final int INITIAL_BYTES = 1 << 20;
 
     /** Bounds the leader's heap. Two full versions keep replication busy during a seal. */
     static final int MAX_BYTES = 32 << 20;
 
     private static final Duration CONGESTION_DURATION = Duration.ofSeconds(30);
+
+    private static final Duration SLOW_LINK_DURATION = Duration.ofHours(1);
 
     /** Per round trip. A short sample may have passed through a rate limiter's burst allowance. */
     private static final int MAX_GROWTH_FACTOR = 8;
@@ -39,6 +44,7 @@ final class CommitWindow {
     private final Deque<Sample> samples = new ArrayDeque<>();
 
     private long congestionEndNanos;
+    private long slowLinkEndNanos;
     private int pendingBytes;
     private long committedBytes;
 
@@ -48,14 +54,22 @@ final class CommitWindow {
     CommitWindow(Ticker ticker) {
         this.ticker = ticker;
         congestionEndNanos = ticker.read();
+        slowLinkEndNanos = congestionEndNanos;
     }
 
     int computeSizeBytes() {
         while (!samples.isEmpty() && ticker.read() - samples.getFirst().expiryNanos() >= 0) {
             samples.removeFirst();
         }
-        int lowerBoundBytes = ticker.read() - congestionEndNanos < 0 ? MIN_BYTES : INITIAL_BYTES;
-        return Math.clamp(samples.isEmpty() ? 0 : samples.getFirst().windowBytes(), lowerBoundBytes, MAX_BYTES);
+        return Math.clamp(samples.isEmpty() ? 0 : samples.getFirst().windowBytes(), getLowerBoundBytes(), MAX_BYTES);
+    }
+
+    private int getLowerBoundBytes() {
+        long nowNanos = ticker.read();
+        if (nowNanos - congestionEndNanos < 0) {
+            return MIN_BYTES;
+        }
+        return nowNanos - slowLinkEndNanos < 0 ? SLOW_LINK_BYTES : INITIAL_BYTES;
     }
 
     int getPendingBytes() {
@@ -67,6 +81,10 @@ final class CommitWindow {
             progressNanos = ticker.read();
         }
         pendingBytes += byteCount;
+        // While the window is the limit, a higher lower bound would only overload the same link again.
+        if (getLowerBoundBytes() == MIN_BYTES && 2L * pendingBytes > computeSizeBytes()) {
+            congestionEndNanos = ticker.read() + CONGESTION_DURATION.toNanos();
+        }
         return new Proposal(byteCount, progressNanos, committedBytes);
     }
 
@@ -83,6 +101,7 @@ final class CommitWindow {
         samples.add(new Sample(progressNanos + targetNanos, windowBytes));
         if (elapsedNanos > targetNanos) {
             congestionEndNanos = progressNanos + CONGESTION_DURATION.toNanos();
+            slowLinkEndNanos = progressNanos + SLOW_LINK_DURATION.toNanos();
         }
     }
 

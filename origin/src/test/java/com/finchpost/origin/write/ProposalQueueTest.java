@@ -1,6 +1,7 @@
 package com.finchpost.origin.write;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assertions.assertThrows;
 
 import com.finchpost.origin.log.Annotation;
 import com.finchpost.origin.log.EncodedTransaction;
@@ -28,6 +29,7 @@ class ProposalQueueTest {
     private record Transfer(Entry entry, long proposalNanos, long commitNanos) {}
 
     private final Queue<Transfer> transfers = new ArrayDeque<>();
+    private long commitLatencyNanos = ROUND_TRIP_NANOS;
     private long nowNanos;
     private long linkIdleNanos;
     private int copyCount;
@@ -50,6 +52,28 @@ class ProposalQueueTest {
 
         assertThat(usage.maxLatency()).isLessThan(Duration.ofMillis(3_500));
         assertThat(usage.bytesPerSecond()).isGreaterThan(bytesPerSecond * 9 / 10);
+    }
+
+    /** An expected failure for docs/known-issues.md: it passes only while its last assertion fails. */
+    @Test
+    void commitsThatTakeTwoSecondsWithoutLoadStillCarryTheUsualEditRate() {
+        commitLatencyNanos = 2 * NANOS_PER_SECOND;
+        EncodedTransaction edit = createTransactions("", 1, 1_300).getFirst();
+        saturateLink(edit, 50_000_000);
+
+        long editsPerSecond = saturateLink(edit, 50_000_000).bytesPerSecond() / edit.getEncodedBytes();
+
+        assertThat(editsPerSecond).isPositive();
+        assertThrows(AssertionError.class, () -> assertThat(editsPerSecond).isGreaterThanOrEqualTo(300));
+    }
+
+    /** An expected failure for docs/known-issues.md: it passes only while its last assertion fails. */
+    @Test
+    void firstOverloadOfAnUnmeasuredSlowLinkDelaysASealByUnderFourSeconds() {
+        Duration maxLatency = saturateLink(createTransactions("", 1, 20_000).getFirst(), 200_000)
+                .maxLatency();
+
+        assertThrows(AssertionError.class, () -> assertThat(maxLatency).isLessThan(Duration.ofSeconds(4)));
     }
 
     @Test
@@ -128,7 +152,7 @@ class ProposalQueueTest {
             if (entry != null) {
                 linkIdleNanos = Math.max(linkIdleNanos, nowNanos)
                         + entry.proposal().byteCount() * NANOS_PER_SECOND / bytesPerSecond;
-                transfers.add(new Transfer(entry, nowNanos, linkIdleNanos + ROUND_TRIP_NANOS));
+                transfers.add(new Transfer(entry, nowNanos, linkIdleNanos + commitLatencyNanos));
                 continue;
             }
             queue.removeSubmission(offered);

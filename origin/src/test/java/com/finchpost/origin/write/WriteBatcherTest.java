@@ -68,8 +68,8 @@ class WriteBatcherTest {
 
     @Test
     void excessIsRefusedWithoutAnAppend() throws InterruptedException {
-        CompletableFuture<?> admitted = submitTransaction("admitted", 300_000, Duration.ZERO);
-        CompletableFuture<?> excess = submitTransaction("excess", 300_000, Duration.ZERO);
+        CompletableFuture<?> admitted = submitTransaction("admitted", CommitWindow.INITIAL_BYTES, Duration.ZERO);
+        CompletableFuture<?> excess = submitTransaction("excess", CommitWindow.INITIAL_BYTES, Duration.ZERO);
         while (!excess.isDone()) {
             tasks.take().run();
         }
