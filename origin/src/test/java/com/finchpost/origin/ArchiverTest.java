@@ -1,21 +1,26 @@
 package com.finchpost.origin;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
+import static org.junit.jupiter.api.Assertions.assertThrows;
 
 import com.finchpost.consensus.CommittedEntry;
 import com.finchpost.consensus.LogPosition;
 import com.finchpost.consensus.ReplicatedLog;
 import com.finchpost.files.JsonFiles;
 import com.finchpost.origin.admin.AdminClient;
+import com.finchpost.origin.archive.ArchiveDamageException;
 import com.finchpost.origin.archive.ArchiveKey;
 import com.finchpost.origin.archive.ArchiveReader;
+import com.finchpost.origin.archive.ArchiveTracker;
 import com.finchpost.origin.archive.ArchiveWriter;
 import com.finchpost.origin.archive.Archiver;
 import com.finchpost.origin.archive.ArchiverConfig;
 import com.finchpost.origin.archive.Base;
+import com.finchpost.origin.archive.ForgedBatches;
 import com.finchpost.origin.archive.LogBatch;
 import com.finchpost.origin.archive.Timeline;
 import com.finchpost.origin.config.OriginConfig;
@@ -29,20 +34,27 @@ import com.finchpost.protocol.write.Transaction;
 import com.finchpost.server.HandlerDecorator;
 import com.finchpost.server.Response;
 import java.io.IOException;
+import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Clock;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Random;
 import java.util.UUID;
 import java.util.concurrent.Callable;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
+import org.awaitility.core.ConditionTimeoutException;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A real archiver and real origin nodes in this JVM. */
 @Tag("integration")
@@ -51,6 +63,7 @@ class ArchiverTest {
     private static final OriginSettings SETTINGS = new OriginSettings(200, 0, 0, null);
 
     private static final String REMOVED_TEXT = "text that is taken down";
+    private static final int EXCERPT_LENGTH = 24;
 
     @TempDir
     Path directory;
@@ -182,6 +195,36 @@ class ArchiverTest {
                 .noneMatch(name -> Files.exists(directory.resolve("archive").resolve(name))));
     }
 
+    /** The origin node has not compacted its store, so the files that it supplies for each later base still hold the text. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void removedTextLeavesEveryStoredBaseAfterFourDaysOrAPurge(boolean isPurged) throws Exception {
+        startNetwork(1, SETTINGS);
+        String keptText = createIncompressibleText(1);
+        String removedText = createIncompressibleText(2);
+        cluster.writeOperation("origin-0", Operation.ofPut(OriginCluster.COMPANY, "review/8", keptText));
+        writeReview("origin-0", removedText);
+        restartArchiverAfter(Duration.ofHours(25));
+        cluster.writeOperation("origin-0", Operation.ofDelete(OriginCluster.COMPANY, "review/7"));
+        restartArchiverAfter(Duration.ofHours(50));
+        assertThat(findInBases(removedText)).containsExactly(false, true, false);
+        assertThat(readArchivedLog()).contains(removedText.substring(0, EXCERPT_LENGTH));
+
+        if (isPurged) {
+            cluster.admin.requestPurge();
+        } else {
+            restartArchiverAfter(Duration.ofHours(25).plusDays(4));
+        }
+
+        // A reader fails if the archiver deletes a base meanwhile.
+        await().atMost(OriginCluster.TIMEOUT)
+                .ignoreException(ArchiveDamageException.class)
+                .until(() -> !findInBases(removedText).contains(true));
+        assertThat(findInBases(keptText)).hasSize(isPurged ? 1 : 2).containsOnly(true);
+        assertThat(readArchivedLog()).doesNotContain(removedText.substring(0, EXCERPT_LENGTH));
+        awaitCondition(() -> countBaseFiles() == (isPurged ? 1 : 2));
+    }
+
     @Test
     void archivedEntryThatTheOriginLacksEndsTheTimeline() throws Exception {
         startNetwork(1, SETTINGS);
@@ -246,6 +289,81 @@ class ArchiverTest {
         assertThat(openReader().requireLatestTimeline().bases()).containsExactly(original);
     }
 
+    /** An expected failure for docs/known-issues.md: it passes only while its last assertion fails. */
+    @Test
+    void stoppedArchiverIsNoticedBesideASecondOneWithItsCredential() throws Exception {
+        startNetwork(1, SETTINGS);
+        ArchiverConfig config = JsonFiles.readFile(getConfigFile(), ArchiverConfig.class);
+        Path secondFile = Files.createDirectory(directory.resolve("second")).resolve("archiver.json");
+        JsonFiles.writePrivateFile(
+                secondFile,
+                new ArchiverConfig(
+                        config.format(),
+                        config.origin(),
+                        directory.resolve("second-archive").toString(),
+                        config.archiveKey(),
+                        null));
+        try (Archiver second = Archiver.start(secondFile, cluster.runtime)) {
+            awaitCondition(() -> second.getRestorablePosition().index() > 0);
+            stopArchiver();
+
+            long version = writeReview("origin-0", "unarchived");
+            assertThat(cluster.readCompany("origin-0", version)).containsEntry("review/7", "unarchived");
+
+            assertThat(readArchivedLog()).doesNotContain("unarchived");
+            assertThrows(
+                    ConditionTimeoutException.class,
+                    () -> await().during(ArchiveTracker.TIMEOUT)
+                            .atMost(ArchiveTracker.TIMEOUT.multipliedBy(2))
+                            .until(() ->
+                                    cluster.nodes.get("origin-0").getStatus().archiveWarning() != null));
+        }
+    }
+
+    /** An expected failure for docs/known-issues.md: it passes only while the archiver stores a forged entry. */
+    @Test
+    void entriesThatOnlyOneNodeReportsAreNotStored() throws Exception {
+        startNetwork(3, SETTINGS);
+        cluster.stopNode("origin-0");
+        HandlerDecorator forger = (route, handler) -> request -> handler.handle(request)
+                .thenApply(response -> route.path().equals("/v1/archive/log") && response.getStatus() == 200
+                        ? response.withBody(ForgedBatches.replaceContents(response.getBody(), "forged".getBytes(UTF_8)))
+                        : response);
+        cluster.nodes.put(
+                "origin-0",
+                OriginNode.start(cluster.readConfig("origin-0"), cluster.runtime.withHandlerDecorator(forger)));
+
+        awaitCondition(() -> readArchivedLog().contains("forged"));
+    }
+
+    /** An expected failure for docs/known-issues.md: it passes only while its last assertion fails. */
+    @Test
+    void archiverFollowsANetworkOfWhichItKnowsOnlyAMinorityOfTheUrls() throws Exception {
+        startNetwork(3, SETTINGS);
+        awaitCondition(() -> JsonFiles.readFile(getConfigFile(), ArchiverConfig.class)
+                        .origin()
+                        .origins()
+                        .size()
+                == 3);
+        stopArchiver();
+        List<String> urls = cluster.adminConfig.origins();
+        String config = Files.readString(getConfigFile());
+        for (String url : urls.subList(1, 3)) {
+            config = config.replace('"' + url + '"', '"' + url + "/moved\"");
+        }
+        Files.writeString(getConfigFile(), config);
+        archiver = Archiver.start(getConfigFile(), cluster.runtime);
+        writeReview("origin-0", "from the known node");
+        awaitCondition(() -> readArchivedLog().contains("from the known node"));
+        writeReview("origin-0", "a version later");
+        awaitCondition(() -> readArchivedLog().contains("a version later"));
+
+        List<String> knownUrls = JsonFiles.readFile(getConfigFile(), ArchiverConfig.class)
+                .origin()
+                .origins();
+        assertThrows(AssertionError.class, () -> assertThat(knownUrls).containsExactlyInAnyOrderElementsOf(urls));
+    }
+
     @Test
     void archiverCanOnlyRead() throws Exception {
         startNetwork(1, SETTINGS);
@@ -290,6 +408,53 @@ class ArchiverTest {
         awaitCondition(() -> started.getRestorablePosition().index() > index
                 && cluster.nodes.values().stream()
                         .allMatch(node -> node.getStatus().archiveWarning() == null));
+    }
+
+    /** Advances the archiver's clock to {@code offset} after the real time, and waits for the base that is then due. */
+    private void restartArchiverAfter(Duration offset) throws IOException {
+        stopArchiver();
+        Base newest = openReader().requireLatestTimeline().bases().getLast();
+        archiver = Archiver.start(getConfigFile(), cluster.runtime.withClock(Clock.offset(Clock.systemUTC(), offset)));
+        awaitCondition(
+                () -> !openReader().requireLatestTimeline().bases().getLast().equals(newest));
+    }
+
+    /** Mixes characters of one, two and three bytes, so that the store leaves the text's block uncompressed. */
+    private static String createIncompressibleText(long seed) {
+        Random random = new Random(seed);
+        StringBuilder text = new StringBuilder();
+        for (int index = 0; index < 1000; index++) {
+            random.ints(6, ' ', 0x7F).forEach(text::appendCodePoint);
+            random.ints(2, 0xA0, 0x800).forEach(text::appendCodePoint);
+            text.appendCodePoint(random.nextInt(0x800, 0xD000));
+        }
+        return text.toString();
+    }
+
+    /** Returns, for each base, whether any of its decrypted files has the start of {@code text}. */
+    private List<Boolean> findInBases(String text) throws IOException {
+        ArchiveReader reader = openReader();
+        Timeline timeline = reader.requireLatestTimeline();
+        String excerpt = new String(text.getBytes(UTF_8), 0, EXCERPT_LENGTH, ISO_8859_1);
+        List<Boolean> results = new ArrayList<>();
+        for (Base base : timeline.bases()) {
+            Path extracted = Files.createTempDirectory(directory, "base");
+            reader.extractBase(timeline, base, extracted);
+            boolean isFound = false;
+            try (DirectoryStream<Path> files = Files.newDirectoryStream(extracted)) {
+                for (Path file : files) {
+                    isFound |= Files.readString(file, ISO_8859_1).contains(excerpt);
+                }
+            }
+            results.add(isFound);
+        }
+        return results;
+    }
+
+    private long countBaseFiles() throws IOException {
+        try (Stream<Path> files = Files.list(directory.resolve("archive"))) {
+            return files.filter(file -> file.toString().endsWith(".base")).count();
+        }
     }
 
     private void stopArchiver() throws IOException {
