@@ -916,7 +916,7 @@ components:
         preconditions: {type: array, items: {$ref: '#/components/schemas/Precondition'}}
         operations: {type: array, minItems: 1, items: {$ref: '#/components/schemas/Operation'}}
         reason: {type: string, maxLength: 1000, description: For the audit trail}
-        ignore_deletions_through: {type: integer, description: "A version. Replaces the takedowns guard: a put is refused only if its record or company was deleted later (origin.md)"}
+        if_unchanged_since: {type: integer, description: "A version. Replaces the takedowns guard: the transaction is refused if one of its records was put or deleted, or its company deleted, later (origin.md)"}
     Operation:
       description: put needs key and value, delete needs key, and delete_company takes neither.
       type: object

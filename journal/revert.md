@@ -40,3 +40,16 @@ three times. It was not profiled or tuned: the command is rare, and keeps pace w
 later edit of one record refuses the others too, until `revert` runs again.
 
 **Test.** `RevertTest`.
+
+## A later put of the same value
+
+Value preconditions cannot see a put that leaves a record as `revert` found it, so the output undid that acknowledged write.
+
+| Option | Verdict |
+|---|---|
+| `write` reads the audit trail first | It leaves a race |
+| The origin scans its audit trail from the printed version | Exact and free for other writes, but a day's trail would stop signing for about a minute (estimated) |
+| A version per company | A busy company could never be reverted |
+| A version per record, for puts too (chosen) | One metadata row of 21 bytes per edited record. `ignore_deletions_through` became `if_unchanged_since` |
+
+The same row records a delete whose precondition failed on an absent record. So a moderator's takedown of a review that the mistake has already removed still holds.

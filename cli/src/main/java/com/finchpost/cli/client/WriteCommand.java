@@ -198,7 +198,7 @@ public final class WriteCommand extends PrintingCommand implements Callable<Inte
                         .findRefusedOperation(edit.transaction(), result)
                         .map(put -> CompanyId.parse(put.company()) + " has no '" + put.key()
                                 + "' since a takedown, so the line changed nothing, and none of its deletes applied"
-                                + (edit.transaction().ignoreDeletionsThrough() == null
+                                + (edit.transaction().ifUnchangedSince() == null
                                         ? " (--allow-reused-id puts it back, under a new transaction id)"
                                         : " (run 'finchpost revert' again for its other records)")))
                 .or(() -> Guard.EMPTY_COMPANIES

@@ -16,6 +16,7 @@ import com.finchpost.origin.log.LogEntry;
 import com.finchpost.origin.log.LogFormat;
 import com.finchpost.origin.moderation.DeletedCompanyKeys;
 import com.finchpost.origin.moderation.DeletionLimits;
+import com.finchpost.origin.moderation.EditVersions;
 import com.finchpost.origin.moderation.ModerationTables;
 import com.finchpost.origin.moderation.RemovalIndex;
 import com.finchpost.origin.moderation.RemovedKeys;
@@ -316,6 +317,7 @@ final class VersionBuilder {
         }
         for (int index = 0; index < candidate.conditions().size(); index++) {
             if (!candidate.conditions().get(index).isMetIn(committer.getTransaction())) {
+                recordFailedTakedowns(candidate);
                 return new Outcome(Outcome.Kind.PRECONDITION_FAILED, index);
             }
         }
@@ -340,10 +342,8 @@ final class VersionBuilder {
                 if (logFormat >= LogFormat.REMOVAL_JOURNAL) {
                     journalRemoval(removed);
                 }
-                if (logFormat >= LogFormat.DELETION_VERSIONS) {
-                    RemovedKeys.recordVersion(committer.getTransaction(), removed, head.version() + 1);
-                }
             });
+            recordEditVersion(mutation);
             addMutation(mutation);
             if (logFormat >= LogFormat.REVIEW_INDEXES) {
                 pendingBytes += reviewChanges.addMutation(mutation);
@@ -365,8 +365,9 @@ final class VersionBuilder {
         Set<Hash> changedCompanies = new HashSet<>();
         for (int index = 0; index < candidate.mutations().size(); index++) {
             Mutation mutation = candidate.mutations().get(index);
-            if (mutation instanceof Mutation.Put put && isPutRefused(put.key(), annotation)) {
-                return new Outcome(Outcome.Kind.TAKEN_DOWN, index);
+            Outcome.Kind refusal = checkEditedKey(mutation, annotation);
+            if (refusal != null) {
+                return new Outcome(refusal, index);
             }
             if (changedCompanies.add(mutation.partitionHash())
                     && annotation.guards().contains(Guard.EMPTY_COMPANIES)
@@ -391,14 +392,38 @@ final class VersionBuilder {
                 .toList();
     }
 
-    private boolean isPutRefused(RecordKey key, Annotation annotation) {
-        Long ignoredVersion = annotation.ignoreDeletionsThrough();
-        if (ignoredVersion != null) {
-            return RemovedKeys.wasRemovedAfter(committer.getTransaction(), key, ignoredVersion);
+    private Outcome.@Nullable Kind checkEditedKey(Mutation mutation, Annotation annotation) {
+        RecordKey key = EditVersions.getEditedKey(mutation);
+        Long version = annotation.ifUnchangedSince();
+        if (version == null) {
+            boolean isRefused = mutation instanceof Mutation.Put
+                    && annotation.guards().contains(Guard.TAKEDOWNS)
+                    && removalIndex.mightBeTakenDown(key)
+                    && takedownGuard.isTakenDown(key);
+            return isRefused ? Outcome.Kind.TAKEN_DOWN : null;
         }
-        return annotation.guards().contains(Guard.TAKEDOWNS)
-                && removalIndex.mightBeTakenDown(key)
-                && takedownGuard.isTakenDown(key);
+        if (!EditVersions.wasEditedAfter(committer.getTransaction(), key, version)) {
+            return null;
+        }
+        return mutation instanceof Mutation.Put && isAbsent(key) ? Outcome.Kind.TAKEN_DOWN : Outcome.Kind.EDITED_LATER;
+    }
+
+    private void recordEditVersion(Mutation mutation) {
+        if (logFormat >= LogFormat.EDIT_VERSIONS) {
+            EditVersions.recordEdit(
+                    committer.getTransaction(), EditVersions.getEditedKey(mutation), head.version() + 1);
+        }
+    }
+
+    /** The takedown of a review that a mistake has removed fails, but the mistake's revert must not restore that review. */
+    private void recordFailedTakedowns(EncodedTransaction failed) {
+        failed.mutations().stream()
+                .filter(mutation -> mutation instanceof Mutation.Delete delete && isAbsent(delete.key()))
+                .forEach(this::recordEditVersion);
+    }
+
+    private boolean isAbsent(RecordKey key) {
+        return readCurrentRecords().findLeaf(TreeId.DATA, key) == null;
     }
 
     private WriteTransaction readCurrentRecords() {

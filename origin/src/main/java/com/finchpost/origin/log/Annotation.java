@@ -20,17 +20,17 @@ import org.jspecify.annotations.Nullable;
  * What a transaction's hashed keys do not tell: why it was made, the names of its companies, and its guards.
  *
  * <pre>
- * annotation = varint length || reason || varint name_count || (u8 length || name)... || [u8 guard_bits || [u64 ignore_deletions_through]]
+ * annotation = varint length || reason || varint name_count || (u8 length || name)... || [u8 guard_bits || [u64 if_unchanged_since]]
  * </pre>
  */
 public record Annotation(
         Bytes reason,
         List<Bytes> companyNames,
         Set<Guard> guards,
-        @Nullable Long ignoreDeletionsThrough) {
+        @Nullable Long ifUnchangedSince) {
     private static final List<Guard> GUARDS_BY_BIT = List.of(Guard.TAKEDOWNS, Guard.EMPTY_COMPANIES);
 
-    /** The guard bit that announces {@link #ignoreDeletionsThrough}. Needs {@link LogFormat#DELETION_VERSIONS}. */
+    /** The guard bit that announces {@link #ifUnchangedSince}. Needs {@link LogFormat#EDIT_VERSIONS}. */
     private static final int VERSION_BIT = 1 << GUARDS_BY_BIT.size();
 
     /** For a valid {@code transaction}. */
@@ -45,16 +45,16 @@ public record Annotation(
                         .map(Bytes::ofUtf8)
                         .toList(),
                 Set.of(),
-                transaction.ignoreDeletionsThrough());
+                transaction.ifUnchangedSince());
     }
 
     /** Any guard needs {@link LogFormat#GUARDS}. */
     public Annotation withGuards(Set<Guard> newGuards) {
-        return new Annotation(reason, companyNames, newGuards, ignoreDeletionsThrough);
+        return new Annotation(reason, companyNames, newGuards, ifUnchangedSince);
     }
 
     public boolean isGuarded() {
-        return !guards.isEmpty() || ignoreDeletionsThrough != null;
+        return !guards.isEmpty() || ifUnchangedSince != null;
     }
 
     Annotation readGuards(ByteReader reader) throws VerificationException {
@@ -70,10 +70,10 @@ public record Annotation(
 
     void writeGuards(ByteWriter writer) {
         int bits = guards.stream().mapToInt(Annotation::getBit).sum();
-        if (ignoreDeletionsThrough == null) {
+        if (ifUnchangedSince == null) {
             writer.writeU8(bits);
         } else {
-            writer.writeU8(bits | VERSION_BIT).writeLong(ignoreDeletionsThrough);
+            writer.writeU8(bits | VERSION_BIT).writeLong(ifUnchangedSince);
         }
     }
 

@@ -34,8 +34,8 @@ public final class LogFormat {
     /** From this format, the takedown of a text id also holds for its converted form, and the reverse. */
     public static final int TEXT_ID_FORMS = ARCHIVE;
 
-    /** From this format, each deletion's version is recorded, and a transaction can ignore those up to a version. */
-    public static final int DELETION_VERSIONS = ARCHIVE;
+    /** From this format, each edit's version is recorded, and a transaction can require that its records have no later one. */
+    public static final int EDIT_VERSIONS = ARCHIVE;
 
     /** From this format, an invitation can admit shields. */
     public static final int SHIELDS = ARCHIVE;

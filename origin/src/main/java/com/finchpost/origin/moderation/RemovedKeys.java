@@ -11,12 +11,10 @@ import com.finchpost.protocol.tree.Mutation;
 import com.finchpost.protocol.tree.RecordKey;
 import com.finchpost.store.StoreReader;
 import com.finchpost.store.WriteTransaction;
-import com.google.common.primitives.Longs;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
-import java.util.stream.Stream;
 
 /**
  * The keys that were ever deleted, for the {@link TakedownGuard}. An empty sort key
@@ -27,7 +25,6 @@ public final class RemovedKeys {
 
     static final byte[] PREFIX = "removed/".getBytes(UTF_8);
     static final byte[] DIGEST_PREFIX = "removed-digest/".getBytes(UTF_8);
-    private static final byte[] VERSION_PREFIX = "removed-version/".getBytes(UTF_8);
     private static final Bytes REINSTATED = Bytes.ofUtf8("reinstated");
 
     private RemovedKeys() {}
@@ -82,17 +79,6 @@ public final class RemovedKeys {
         store.putMetadata(encodeDigestKey(digest), Bytes.EMPTY);
     }
 
-    public static void recordVersion(WriteTransaction store, RecordKey key, long version) {
-        store.putMetadata(encodeVersionKey(key), Bytes.wrap(Longs.toByteArray(version)));
-    }
-
-    /** Returns whether {@link #recordVersion} has a version after {@code version} for a form of {@code key}, or its company. */
-    public static boolean wasRemovedAfter(StoreReader store, RecordKey key, long version) {
-        return Stream.of(key, new RecordKey(key.partitionHash(), Bytes.EMPTY))
-                .map(removed -> store.getMetadata(encodeVersionKey(removed)))
-                .anyMatch(row -> row != null && Longs.fromByteArray(row.array()) > version);
-    }
-
     /** Returns a digest that all forms of a review's id share. */
     static Bytes digestCanonicalKey(RecordKey key) {
         return digestKey(new RecordKey(
@@ -109,13 +95,6 @@ public final class RemovedKeys {
                 .writeBytes(PREFIX)
                 .writeHash(key.partitionHash())
                 .writeBytes(key.sortKey().array())
-                .toByteArray());
-    }
-
-    private static Bytes encodeVersionKey(RecordKey key) {
-        return Bytes.wrap(new ByteWriter()
-                .writeBytes(VERSION_PREFIX)
-                .writeBytes(digestCanonicalKey(key).array())
                 .toByteArray());
     }
 

@@ -24,7 +24,8 @@ public record Outcome(Kind kind, long detail) {
             Kind.DELETION_TOO_LARGE,
             Kind.DEFERRED,
             Kind.ALIAS_CHAIN,
-            Kind.ALIAS_WITH_RECORDS);
+            Kind.ALIAS_WITH_RECORDS,
+            Kind.EDITED_LATER);
 
     public enum Kind {
         APPLIED,
@@ -35,6 +36,7 @@ public record Outcome(Kind kind, long detail) {
         TAKEN_DOWN,
         EMPTY_COMPANY,
         DELETION_TOO_LARGE,
+        EDITED_LATER,
         /** Not final: company deletions have filled the version, so the rest of the entry must be proposed again. */
         DEFERRED,
         ALIAS_CHAIN,

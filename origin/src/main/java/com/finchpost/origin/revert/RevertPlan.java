@@ -6,6 +6,7 @@ import com.finchpost.origin.archive.ArchiveReader;
 import com.finchpost.origin.archive.Timeline;
 import com.finchpost.origin.log.EncodedTransaction;
 import com.finchpost.origin.log.LogEntry;
+import com.finchpost.origin.moderation.EditVersions;
 import com.finchpost.origin.outcome.Outcome;
 import com.finchpost.origin.setup.ArchiveReplay;
 import com.finchpost.origin.setup.LogReplay;
@@ -34,8 +35,8 @@ public final class RevertPlan {
     private final LogReplay replay;
     private final UndoTable table;
 
-    /** The applied transactions since the last seal, in order, by id. A repeated id applies only once. */
-    private final Map<Bytes, AppliedTransaction> unsealedTransactions = new LinkedHashMap<>();
+    /** The transactions since the last seal that applied or failed a precondition, in order, by id. A repeated id applies only once. */
+    private final Map<Bytes, ExecutedTransaction> unsealedTransactions = new LinkedHashMap<>();
 
     private final Set<String> credentialsInRange = new TreeSet<>();
     private StoreSnapshot sealedRecords;
@@ -57,7 +58,7 @@ public final class RevertPlan {
         }
     }
 
-    private record AppliedTransaction(String credential, List<Mutation> mutations) {}
+    private record ExecutedTransaction(String credential, List<Mutation> mutations, boolean isApplied) {}
 
     private RevertPlan(Scope scope, LogReplay replay, UndoTable table) {
         this.scope = scope;
@@ -143,14 +144,15 @@ public final class RevertPlan {
         if (entry != null && version >= scope.firstVersion() && decodeEntry(entry) instanceof LogEntry.Batch batch) {
             List<Outcome> outcomes = Outcome.decodeAll(reply);
             for (int position = 0; position < outcomes.size(); position++) {
-                if (outcomes.get(position).equals(new Outcome(Outcome.Kind.APPLIED, version))) {
+                boolean isApplied = outcomes.get(position).equals(new Outcome(Outcome.Kind.APPLIED, version));
+                if (isApplied || outcomes.get(position).kind() == Outcome.Kind.PRECONDITION_FAILED) {
                     EncodedTransaction transaction = batch.transactions().get(position);
                     String credential = replay.getControl()
                             .findCredential(batch.tokenHash())
                             .orElseThrow()
                             .name();
                     unsealedTransactions.putIfAbsent(
-                            transaction.id(), new AppliedTransaction(credential, transaction.mutations()));
+                            transaction.id(), new ExecutedTransaction(credential, transaction.mutations(), isApplied));
                 }
             }
         }
@@ -165,19 +167,21 @@ public final class RevertPlan {
     /** Adds the edits of {@code version}, while {@link #sealedRecords} is still the version before. */
     private void addVersion(long version) {
         UnsealedRecords records = new UnsealedRecords(sealedRecords);
-        for (AppliedTransaction transaction : unsealedTransactions.values()) {
+        for (ExecutedTransaction transaction : unsealedTransactions.values()) {
             boolean isReverted =
                     scope.containsVersion(version) && transaction.credential().equals(scope.credential());
+            if (!transaction.isApplied()) {
+                if (!isReverted) {
+                    addFailedTakedowns(transaction, version, records);
+                }
+                continue;
+            }
             transactionCount += isReverted ? 1 : 0;
             if (scope.containsVersion(version)) {
                 credentialsInRange.add(transaction.credential());
             }
             for (Mutation mutation : transaction.mutations()) {
-                RecordKey key = switch (mutation) {
-                    case Mutation.Put put -> put.key();
-                    case Mutation.Delete delete -> delete.key();
-                    case Mutation.DeletePartition _ -> new RecordKey(mutation.partitionHash(), Bytes.EMPTY);
-                };
+                RecordKey key = EditVersions.getEditedKey(mutation);
                 if (!isReverted) {
                     table.addOtherEdit(key, version, transaction.credential());
                 } else if (mutation instanceof Mutation.DeletePartition) {
@@ -187,6 +191,15 @@ public final class RevertPlan {
                     table.addRevertedEdit(key, () -> records.getValue(key));
                 }
                 records.applyMutation(mutation);
+            }
+        }
+    }
+
+    /** The takedown of a review that the mistake has removed fails its precondition, but counts as a later edit. */
+    private void addFailedTakedowns(ExecutedTransaction failed, long version, UnsealedRecords records) {
+        for (Mutation mutation : failed.mutations()) {
+            if (mutation instanceof Mutation.Delete delete && records.getValue(delete.key()) == null) {
+                table.addOtherEdit(delete.key(), version, failed.credential());
             }
         }
     }

@@ -99,8 +99,8 @@ public final class WriteEndpoint {
      */
     private CompletableFuture<List<WriteResult>> executeRequest(
             WriteRequest request, Set<Guard> guards, Credential credential) {
-        if (request.transactions().stream().anyMatch(transaction -> transaction.ignoreDeletionsThrough() != null)) {
-            checkLogFormat(LogFormat.DELETION_VERSIONS);
+        if (request.transactions().stream().anyMatch(transaction -> transaction.ifUnchangedSince() != null)) {
+            checkLogFormat(LogFormat.EDIT_VERSIONS);
         } else {
             checkLogFormat(LogFormat.MIN_WRITABLE);
         }

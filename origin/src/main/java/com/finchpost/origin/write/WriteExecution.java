@@ -191,6 +191,11 @@ final class WriteExecution {
             case CREDENTIAL_REVOKED -> WriteResult.ofUnknown(id, Authenticator.REVOKED_MESSAGE);
             case ID_REUSED -> WriteResult.ofReusedId(id);
             case TAKEN_DOWN -> Guard.TAKEDOWNS.createRefusal(id, outcome.detail());
+            case EDITED_LATER ->
+                WriteResult.ofRefused(
+                        id,
+                        "the record of operations[%d] was edited after the version in if_unchanged_since"
+                                .formatted(outcome.detail()));
             case EMPTY_COMPANY -> Guard.EMPTY_COMPANIES.createRefusal(id, outcome.detail());
             case DELETION_TOO_LARGE ->
                 WriteResult.ofRefused(

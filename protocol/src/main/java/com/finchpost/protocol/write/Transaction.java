@@ -19,15 +19,15 @@ import org.jspecify.annotations.Nullable;
  * id is optional; the write API requires it. {@code reason} goes to the audit trail, and does not distinguish two
  * transactions.
  *
- * @param ignoreDeletionsThrough a version. It replaces {@link Guard#TAKEDOWNS}: a put is refused only if its record or
- *     company was deleted in a later version
+ * @param ifUnchangedSince a version. It replaces {@link Guard#TAKEDOWNS}: the transaction is refused if one of its
+ *     records was put or deleted, or its company deleted, in a later version
  */
 public record Transaction(
         @Nullable String id,
         @Nullable List<Precondition> preconditions,
         List<Operation> operations,
         @Nullable String reason,
-        @Nullable Long ignoreDeletionsThrough) {
+        @Nullable Long ifUnchangedSince) {
     private static final CharMatcher ID_CHARACTERS = CharMatcher.inRange('!', '~');
     private static final int MAX_ID_LENGTH = 128;
     private static final int MAX_REASON_LENGTH = 1000;
@@ -49,23 +49,17 @@ public record Transaction(
     }
 
     public Transaction withId(String newId) {
-        return new Transaction(newId, preconditions, operations, reason, ignoreDeletionsThrough);
+        return new Transaction(newId, preconditions, operations, reason, ifUnchangedSince);
     }
 
     /** Returns this transaction with {@code defaultReason}, unless it has a reason. */
     public Transaction withDefaultReason(@Nullable String defaultReason) {
-        return reason != null
-                ? this
-                : new Transaction(id, preconditions, operations, defaultReason, ignoreDeletionsThrough);
+        return reason != null ? this : new Transaction(id, preconditions, operations, defaultReason, ifUnchangedSince);
     }
 
     public Transaction withSteps(List<Precondition> newPreconditions, List<Operation> newOperations) {
         return new Transaction(
-                id,
-                newPreconditions.isEmpty() ? null : newPreconditions,
-                newOperations,
-                reason,
-                ignoreDeletionsThrough);
+                id, newPreconditions.isEmpty() ? null : newPreconditions, newOperations, reason, ifUnchangedSince);
     }
 
     /** Returns the precondition whose failure {@code result}, an outcome of this transaction, reports. */

@@ -8,7 +8,6 @@ import static com.finchpost.protocol.write.Operation.ofDeleteCompany;
 import static com.finchpost.protocol.write.Operation.ofPut;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
-import static org.junit.jupiter.api.Assertions.assertThrows;
 
 import com.finchpost.cli.CommandResult;
 import com.finchpost.origin.archive.Archiver;
@@ -32,6 +31,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** An origin node and its archiver. The credential {@code worker} makes the mistakes. Each test has its own companies. */
 @Tag("integration")
@@ -191,19 +192,39 @@ class RevertTest {
                         formatRecord("late-c.test", "review/a", "correction").strip());
     }
 
-    /** An expected failure for docs/known-issues.md: it passes only while its last assertion fails. */
-    @Test
-    void putOfTheSameValueAfterTheOutputWasPrintedStays() throws IOException {
-        Operation put = ofPut("same-value.test", "review/a", "text");
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void putOfTheSameValueAfterTheOutputWasPrintedStays(boolean isChangedBetween) throws IOException {
+        String company = "same-value-" + isChangedBetween + ".test";
+        Operation put = ofPut(company, "review/a", "text");
         Path edits =
                 origin.writeFile(revertWorker(writeAsWorker(formatEdit(put))).output());
+        if (isChangedBetween) {
+            writeAsOperator(ofPut(company, "review/a", "other text"));
+        }
         writeAsOperator(put);
-        assertThat(exportRecords("same-value")).hasSize(1);
 
-        var _ = origin.runCommand("write", edits);
+        assertFails(origin.runCommand("write", edits), "operations[0] was edited after");
 
-        List<String> records = exportRecords("same-value");
-        assertThrows(AssertionError.class, () -> assertThat(records).hasSize(1));
+        assertThat(exportRecords(company)).hasSize(1);
+    }
+
+    @Test
+    void takedownThatFailedBecauseOfTheMistakeStays() throws IOException {
+        String company = "failed-takedown.test";
+        writeAsOperator(ofPut(company, "review/a", "abuse"), ofPut(company, "review/b", "text"));
+        long firstVersion = writeAsWorker(formatEdit(ofDelete(company, "review/a"), ofDelete(company, "review/b")));
+        Path printedBefore = origin.writeFile(revertWorker(firstVersion).output());
+        assertThat(origin.runCommand("review", "takedown", company, "a").exitCode())
+                .isOne();
+
+        assertFails(origin.runCommand("write", printedBefore), "has no 'review/a' since a takedown");
+        CommandResult revert = revertWorker(firstVersion);
+        origin.runSuccessfully("write", origin.writeFile(revert.output()));
+
+        assertThat(revert.errors()).contains("skipped 'review/a' of " + company);
+        assertThat(exportRecords(company))
+                .containsExactly(formatRecord(company, "review/b", "text").strip());
     }
 
     @Test
