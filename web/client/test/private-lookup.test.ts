@@ -112,7 +112,7 @@ describe('a private client', { concurrency: true }, () => {
     const relayed = fleet.requests.filter(({ path }) => path.startsWith('/v1/relay/'));
     assert.deepEqual(
       new Set(relayed.map(({ init }) => (init.body as Uint8Array).length)),
-      new Set([567]),
+      new Set([311]),
     );
   });
 

@@ -43,6 +43,8 @@ export interface AnswerVersion {
 /** A score and a page of reviews from one verified answer, and so from one version. */
 export interface SiteAnswer extends Omit<CompanyRecords, 'cursor' | 'redirect'>, AnswerVersion {
   readonly kind: 'verified';
+  /** The reviews and counts were not requested, so the answer proves nothing about them. */
+  readonly isScoreOnly?: boolean;
   /** What `reviews` match. `counts` covers all reviews. */
   readonly filter?: ReviewFilter | undefined;
   readonly nextPage?: PageCursor;
@@ -82,6 +84,8 @@ export interface LookupSource {
   readonly viewId: string;
   /** The page's path and query. They stay on the device, except for a seller's id. */
   readonly path?: string | undefined;
+  /** Asks for an answer without reviews. It has no effect with a `PageCursor`. */
+  readonly isScoreOnly?: boolean | undefined;
   /** The mode in which the badge was created. The popup has none. */
   readonly badgeMode?: LookupMode;
   /**

@@ -1,7 +1,10 @@
 /** The user's choices. They are kept in `storage.local`, and every context sees each change. */
 
-/** `off` is also the mode of a user who has not chosen yet. In it, nothing is sent. */
-export type LookupMode = 'automatic' | 'on-click' | 'off';
+/**
+ * `off` is also the mode of a user who has not chosen yet. In it, nothing is sent.
+ * `private` is automatic too, but through a relay and a gateway.
+ */
+export type LookupMode = 'automatic' | 'private' | 'on-click' | 'off';
 
 export const BADGE_CORNERS = ['bottom right', 'bottom left', 'top left', 'top right'] as const;
 export type BadgeCorner = (typeof BADGE_CORNERS)[number];

@@ -8,6 +8,20 @@ import {
 } from '../src/background/private-fetch.js';
 import { getTrackingLifetimeSeconds } from '../src/background/tracking-headers.js';
 
+it('private mode refuses a direct lookup, but not a relayed one', async () => {
+  const urls: string[] = [];
+  const fetchPrivately = createPrivateFetch({
+    fetch: (url) => Promise.resolve(new Response(String(urls.push(url)))),
+    store: new MemoryStateStore(),
+    hasConsent: () => Promise.resolve(true),
+    isPrivateMode: () => Promise.resolve(true),
+    originUrls: [],
+  });
+  await assert.rejects(fetchPrivately('https://a.example/v1/lookup?q=AA', {}), /only to private/);
+  await fetchPrivately('https://a.example/v1/relay/b', {});
+  assert.deepEqual(urls, ['https://a.example/v1/relay/b']);
+});
+
 it('headers are classified as in the shared vectors', () => {
   const file = new URL('../../../test-vectors/tracking-headers.json', import.meta.url);
   const vectors = JSON.parse(readFileSync(file, 'utf8')) as { name: string; value: string }[];

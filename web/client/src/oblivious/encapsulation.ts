@@ -2,7 +2,7 @@
 import { AEAD_AES_128_GCM, CipherSuite, KDF_HKDF_SHA256, KEM_DHKEM_X25519_HKDF_SHA256 } from 'hpke';
 import { KeyConfig, MediaType, OHTTPClient } from 'ohttp-ts';
 
-const MIN_REQUEST_BYTES = 512;
+const MIN_REQUEST_BYTES = 256;
 const SUITE = new CipherSuite(KEM_DHKEM_X25519_HKDF_SHA256, KDF_HKDF_SHA256, AEAD_AES_128_GCM);
 
 export interface ObliviousExchange {

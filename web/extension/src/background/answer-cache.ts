@@ -28,7 +28,11 @@ export class AnswerCache {
   readonly #entriesByHost = new Map<string, Entry>();
   readonly #pendingLookupsByHost = new Map<string, PendingLookup>();
 
-  constructor(private readonly clock: DeviceClock = readSystemClock) {}
+  /** @param isScoreOnly whether the answers lack reviews and counts */
+  constructor(
+    private readonly clock: DeviceClock = readSystemClock,
+    private readonly isScoreOnly = false,
+  ) {}
 
   /** A shared lookup ends once the `signal` of each caller has aborted. */
   async getAnswer(
@@ -57,7 +61,18 @@ export class AnswerCache {
     // The shared lookup may have been for another seller's page.
     return appliesToPath(result.answer, path)
       ? result
-      : lookupSite(client, host, undefined, signal, path);
+      : this.#lookupSite(client, host, signal, path);
+  }
+
+  async #lookupSite(
+    client: FinchpostClient,
+    host: string,
+    signal: AbortSignal | undefined,
+    path: string | undefined,
+  ): Promise<SiteResult> {
+    const { isScoreOnly } = this;
+    const result = await lookupSite(client, host, undefined, signal, path, isScoreOnly);
+    return isScoreOnly ? { ...result, answer: { ...result.answer, isScoreOnly } } : result;
   }
 
   #startLookup(client: FinchpostClient, host: string, path: string | undefined): PendingLookup {
@@ -77,7 +92,7 @@ export class AnswerCache {
     path: string | undefined,
   ): Promise<SiteResult> {
     this.#entriesByHost.delete(host);
-    const result = await lookupSite(client, host, undefined, signal, path);
+    const result = await this.#lookupSite(client, host, signal, path);
     const entry = { ...result, acceptedAt: this.clock() };
     this.#entriesByHost.set(host, entry);
     AbortSignal.timeout(REUSE_DURATION_MS).onabort = () => {

@@ -20,11 +20,17 @@ import {
   type SiteFailure,
   type WorkerRequest,
 } from '../messages.js';
-import { getSiteHiddenSetting, installedTimeZone, lookupMode } from '../settings.js';
+import {
+  getSiteHiddenSetting,
+  installedTimeZone,
+  type LookupMode,
+  lookupMode,
+} from '../settings.js';
 import { extractHost } from '../site-resolution.js';
 import { AnswerCache } from './answer-cache.js';
 import { DiagnosticsLog } from './diagnostics-log.js';
 import { DomainVersions } from './domain-versions.js';
+import { loadEncapsulation } from './encapsulation-loader.js';
 import { openClockDocument, readExternalClocks } from './external-clocks.js';
 import { LookupRegistry } from './lookup-registry.js';
 import { createPrivateFetch, type HeaderListener } from './private-fetch.js';
@@ -59,15 +65,21 @@ function addHeaderListener(listener: HeaderListener): void {
 }
 
 const answerCache = new AnswerCache();
+const scoreCache = new AnswerCache(undefined, true);
 const domainVersions = new DomainVersions();
 const lookups = new LookupRegistry(isLookupAllowed);
 const log = new DiagnosticsLog();
 let currentMode = lookupMode.readValue();
 let lastClockFailureMs = -Infinity;
+let mayHavePrivateClient = false;
 let pendingClient: Promise<FinchpostClient> | undefined;
 
 async function hasConsent(): Promise<boolean> {
   return (await currentMode) !== 'off';
+}
+
+async function isPrivateMode(): Promise<boolean> {
+  return (await currentMode) === 'private';
 }
 
 /** A badge may have missed a change of the settings, so the worker checks them too. */
@@ -85,16 +97,20 @@ async function openClient(): Promise<FinchpostClient> {
   const config = decodeCompactConfig(COMPACT_CONFIG);
   const store = new WorkerStateStore(STATE_DATABASE_NAME);
   const originUrls = config.origins.map(({ url }) => url);
+  mayHavePrivateClient = true;
+  const privateLookups = isPrivateMode().then((isPrivate) => (mayHavePrivateClient = isPrivate));
   const client = await FinchpostClient.openValidated(config, {
     store,
     sessionStore,
     readExternalClocks,
     readTimeZone: () => installedTimeZone.readValue(),
+    privateLookups,
     minTimeSource: config.shields?.length ? 'delegated_proof' : 'stored_proof',
     fetch: createPrivateFetch({
       fetch: frameChannel?.fetch ?? fetchWithoutOrigin,
       store,
       hasConsent,
+      isPrivateMode,
       originUrls,
       addHeaderListener,
     }),
@@ -124,7 +140,12 @@ async function handleLookup(request: LookupRequest): Promise<SiteAnswer | SiteFa
     const result = await lookups.runLookup(request, async (signal) =>
       page
         ? lookupSite(await getClient(), host, page, signal, path)
-        : answerCache.getAnswer(await getClient(), host, signal, path),
+        : (request.isScoreOnly ? scoreCache : answerCache).getAnswer(
+            await getClient(),
+            host,
+            signal,
+            path,
+          ),
     );
     if (!result) return { kind: 'unavailable', cause: 'consent' };
     const { answer, metadata } = result;
@@ -180,9 +201,10 @@ function prepareLookup(): void {
 }
 
 /** While the listener is registered, each navigation of a tab starts the worker. */
-function setStartOnNavigation(isEnabled: boolean): void {
+function setStartOnNavigation(mode: LookupMode): void {
   const event = chrome.webNavigation.onBeforeNavigate;
-  if (isEnabled) event.addListener(prepareLookup, { url: [{ schemes: ['http', 'https'] }] });
+  if (mode === 'automatic' || mode === 'private')
+    event.addListener(prepareLookup, { url: [{ schemes: ['http', 'https'] }] });
   else event.removeListener(prepareLookup);
 }
 
@@ -223,16 +245,23 @@ chrome.runtime.onMessage.addListener((request: WorkerRequest, _sender, sendRespo
 });
 
 // A listener receives the event that started the worker only if it is registered at once.
-setStartOnNavigation(true);
-void currentMode.then((mode) => setStartOnNavigation(mode === 'automatic'));
+setStartOnNavigation('automatic');
+void currentMode.then(setStartOnNavigation);
 
 lookupMode.addChangeListener((mode) => {
-  setStartOnNavigation(mode === 'automatic');
+  setStartOnNavigation(mode);
+  // A client is private or direct for its whole life.
+  if (pendingClient && (mode === 'private' || mayHavePrivateClient)) {
+    void pendingClient.then((client) => client.close()).catch(() => undefined);
+    pendingClient = undefined;
+  }
   currentMode = Promise.resolve(mode);
   if (mode !== 'off') void obtainFirstProof();
 });
 
 chrome.storage.local.onChanged.addListener(() => lookups.cancelForbiddenLookups());
+
+self.addEventListener('install', () => void loadEncapsulation());
 
 // Also after an update from a release that did not ask.
 chrome.runtime.onInstalled.addListener(() => {

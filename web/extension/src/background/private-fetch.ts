@@ -13,6 +13,8 @@ export interface PrivateFetchOptions {
   readonly fetch: FetchFunction;
   readonly store: StateStore;
   readonly hasConsent: () => Promise<boolean>;
+  /** While true, a direct lookup is refused, also one of a client that is still closing. */
+  readonly isPrivateMode?: () => Promise<boolean>;
   /** The URLs of the origin nodes, which are not run by volunteers and are never excluded. */
   readonly originUrls: readonly string[];
   /** Reports the headers of responses that `fetch` does not return, such as redirects. */
@@ -41,9 +43,15 @@ export function createPrivateFetch(options: PrivateFetchOptions): FetchFunction 
   options.addHeaderListener?.((url, headers) => void excludeIfTracking(url, headers));
 
   return async (url, init) => {
-    const [isAllowed, expiryTimes] = await Promise.all([hasConsent(), storedExpiryTimes]);
+    const [isAllowed, isPrivate, expiryTimes] = await Promise.all([
+      hasConsent(),
+      options.isPrivateMode?.(),
+      storedExpiryTimes,
+    ]);
     if (!isAllowed) throw new Error('the user has not agreed to lookups');
-    const { hostname } = new URL(url);
+    const { hostname, pathname } = new URL(url);
+    if (isPrivate && pathname.endsWith('/v1/lookup'))
+      throw new Error('the user has agreed only to private lookups');
     if (Date.now() < (expiryTimes[hostname] ?? 0)) {
       throw new Error(`${hostname} is excluded, because it sent a tracking header`);
     }

@@ -47,6 +47,7 @@ export function listCandidateHosts(host: string): string[] {
  * requested together with the scores, because the version usually changes between pages. A filter
  * applies to the company that is shown; if that has no index, the result is the unfiltered first page.
  * An alias, or a marketplace's rule that matches `path`, leads to another company in a further query.
+ * With `isScoreOnly`, the answer has no reviews or counts, whose size would tell a relay companies apart.
  */
 export async function lookupSite(
   client: FinchpostClient,
@@ -54,6 +55,7 @@ export async function lookupSite(
   page?: PageCursor,
   signal?: AbortSignal,
   path = '',
+  isScoreOnly = false,
 ): Promise<SiteResult> {
   const options = {
     signal: AbortSignal.any([AbortSignal.timeout(LOOKUP_TIMEOUT_MS), ...(signal ? [signal] : [])]),
@@ -85,13 +87,14 @@ export async function lookupSite(
     if (!(error instanceof NotIndexedError)) throw error;
     return lookupSite(client, host, undefined, signal, path);
   }
+  const content = isScoreOnly ? { reviewLimit: 0 } : { includeCounts: true };
   const { companies, ...metadata } = await client.lookupCompanies(candidates, {
     ...options,
     reviewLimit: Math.min(
       DEFAULT_REVIEW_LIMIT,
       Math.floor(MAX_RECORD_COUNT / candidates.length) - 2,
     ),
-    includeCounts: true,
+    ...content,
     includeRedirect: !page,
   });
   const nearest = companies.find(
@@ -106,7 +109,7 @@ export async function lookupSite(
   const isDisplaced = cursor && (reviews.length === 0 || (redirect !== undefined && !counts));
   const isAlias = resolved.resolution.owner !== company;
   if (isAlias || (isApplicable && (resolved.resolution.company !== company || isDisplaced))) {
-    const addressOptions = { ...options, includeCounts: true, knownRedirects: resolved.redirects };
+    const addressOptions = { ...options, ...content, knownRedirects: resolved.redirects };
     if (isAlias && company !== host) {
       const result = await lookupUnderParent(client, company, path, addressOptions);
       return createResolvedResult(host, path, result.answer, result.isApplicable);

@@ -62,6 +62,7 @@ export class Badge {
       badgeMode: mode,
       renderState: (state) => this.#overlay?.renderState(state),
       isPaused: () => mode === 'on-click' && !this.#overlay?.isOpen,
+      showsOnlyScore: () => mode === 'private' && !this.#overlay?.isOpen,
       readPath: () => location.pathname + location.search,
     });
     this.#controller.start();
@@ -251,15 +252,16 @@ class BadgeOverlay {
   renderState(state: ViewState): void {
     this.#state = state;
     this.#scheduleExpiry();
-    // Also while it is closed, so that it never holds a withdrawn answer.
-    this.#dialog?.panel.renderState(state);
     const answer = state.kind === 'verified' ? state.answer : undefined;
+    // Also while it is closed, so that it never holds a withdrawn answer.
+    this.#dialog?.panel.renderState(answer?.isScoreOnly ? { kind: 'loading' } : state);
     const company = answer ? formatBadgeName(answer) : { name: formatHost(this.host) };
     const buttonKey = JSON.stringify([
       state.kind,
       company,
       answer?.score,
       answer && isAbsence(answer),
+      answer?.isScoreOnly,
     ]);
     if (buttonKey === this.#buttonKey) return;
     this.#buttonKey = buttonKey;
@@ -292,6 +294,8 @@ function createStatus(state: ViewState): Child[] {
   if (state.kind === 'loading') return [getMessage('checking'), createIcon('spinner')];
   if (state.kind === 'unavailable') return [getMessage('cannotVerify'), createIcon('warning')];
   if (isAbsence(state.answer)) return [getMessage('noReviews'), createIcon('comment')];
+  if (state.answer.isScoreOnly && state.answer.score === null)
+    return [getMessage('noScore'), createIcon('comment')];
   const { rating, reviewCount, warning } = parseScore(state.answer.score);
   // A visible mark of verification beside the score would read as an endorsement of the company.
   const mark = [

@@ -49,6 +49,8 @@ export interface AnswerView {
   renderState(state: ViewState): void;
   /** While true, only the user's actions cause lookups. */
   isPaused?(): boolean;
+  /** While true, lookups ask for no reviews. They follow as soon as it is false. */
+  showsOnlyScore?(): boolean;
   /** The page's current path and query, by which a marketplace's rules find a seller. */
   readPath?(): string;
 }
@@ -70,8 +72,8 @@ interface RequestStart {
   readonly interruptionCount: number;
 }
 
-export function isAbsence({ score, reviews, counts = [] }: SiteAnswer): boolean {
-  return score === null && reviews.length === 0 && counts.length === 0;
+export function isAbsence({ score, reviews, counts = [], isScoreOnly }: SiteAnswer): boolean {
+  return !isScoreOnly && score === null && reviews.length === 0 && counts.length === 0;
 }
 
 /**
@@ -211,8 +213,9 @@ export class AnswerController {
     const isDue =
       (!this.#current || ageMs > REFRESH_AGE_MS) && now.monotonicMs >= this.#nextRequestMs;
     const isPaused = this.view.isPaused?.() ?? false;
-    if (isDue && !isPaused && !this.#pendingRequest && !hidden) {
-      void this.#requestPage(this.#pages, 'timer');
+    const lacksReviews = this.#current?.answer.isScoreOnly && !this.view.showsOnlyScore?.();
+    if ((lacksReviews || (isDue && !isPaused)) && !this.#pendingRequest && !hidden) {
+      void this.#requestPage(this.#pages, lacksReviews ? 'user' : 'timer');
     }
     this.view.renderState(
       this.#current && isConfirmed
@@ -288,6 +291,7 @@ export class AnswerController {
         viewId: this.#viewId,
         path: this.view.readPath?.(),
         badgeMode: this.view.badgeMode,
+        isScoreOnly: this.view.showsOnlyScore?.(),
         supersededRecords,
       },
       this.#stopController.signal,

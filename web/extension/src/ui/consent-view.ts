@@ -13,6 +13,7 @@ const CHOICES: Record<LookupMode, { title: MessageName; description: MessageName
     title: 'automaticTitle',
     description: 'automaticDescription',
   },
+  private: { title: 'privateTitle', description: 'privateDescription' },
   'on-click': {
     title: 'onClickTitle',
     description: 'onClickDescription',

@@ -28,7 +28,7 @@ public record PrivateLookup(Query query, String relayOperator) {
 
     public static final int MIN_RESPONSE_BYTES = 2048;
 
-    private static final int MIN_REQUEST_BYTES = 512;
+    private static final int MIN_REQUEST_BYTES = 256;
     private static final int RESPONSE_BYTES_PER_PARTITION = 1024;
     private static final int MAX_COUNTED_PARTITIONS = 7;
     private static final String AUTHORITY = "gateway.invalid";

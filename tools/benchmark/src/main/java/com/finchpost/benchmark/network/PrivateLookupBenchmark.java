@@ -23,7 +23,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Measures direct pages, direct scores and private scores in turn, on one fleet with the reference faults. */
 public final class PrivateLookupBenchmark {
-    /** {@code volunteerBytes} is everything that the honest mirrors sent, to clients and to each other, per lookup. */
+    private static final int FEED_SECONDS = 5;
+
+    /** {@code volunteerBytes} is everything that the honest mirrors sent, to clients and to each other, per lookup. It includes the feed. */
     private record Phase(LoadReport report, double volunteerBytes) {
         double computeWaitMillis(double percentile) {
             return report.getTotal().computeWaitMillis(percentile, ClientClass.values());
@@ -64,6 +66,8 @@ public final class PrivateLookupBenchmark {
             try (var tracer = traceFile == null ? null : new TracingClientFactory(clients, 1, traceFile)) {
                 privateScores = runPhase(fleet, settings, tracer == null ? clients : tracer);
             }
+            progress.accept("Measuring the feed without lookups");
+            double feedBytes = measureFeedBytes(fleet, settings);
             long wrongAnswerCount = pages.report().countWrongAnswers()
                     + scores.report().countWrongAnswers()
                     + privateScores.report().countWrongAnswers();
@@ -77,6 +81,10 @@ public final class PrivateLookupBenchmark {
                     .putAll("private_", privateScores.summarize())
                     .putRounded("added_p99_ms", privateScores.computeWaitMillis(99) - scores.computeWaitMillis(99))
                     .putRounded("volunteer_bytes_vs_page", privateScores.volunteerBytes() / pages.volunteerBytes())
+                    .putRounded("feed_bytes_per_lookup", feedBytes)
+                    .putRounded(
+                            "net_volunteer_bytes_vs_page",
+                            (privateScores.volunteerBytes() - feedBytes) / (pages.volunteerBytes() - feedBytes))
                     .putCount("wrong_answers", wrongAnswerCount);
             return new BenchmarkResult(figures, privateScores.report().listTimeline(), wrongAnswerCount);
         }
@@ -94,6 +102,17 @@ public final class PrivateLookupBenchmark {
         Thread.startVirtualThread(sentBytes);
         LoadReport report = fleet.runLoad(settings, schedule, clients);
         return new Phase(report, sentBytes.get() / report.getTotal().countLookups(ClientClass.values()));
+    }
+
+    /** Returns what the mirrors send at the same edit rate if nobody reads, divided by the phases' lookup rate. */
+    private static double measureFeedBytes(Fleet fleet, FleetSettings settings)
+            throws IOException, InterruptedException {
+        double startBytes = sumSentBytes(fleet);
+        long startNanos = System.nanoTime();
+        fleet.writeBacklog(settings.dataset(), FEED_SECONDS, settings.editsPerSecond());
+        double sentBytes = sumSentBytes(fleet) - startBytes;
+        return sentBytes
+                / ((System.nanoTime() - startNanos) / 1e9 * settings.traffic().lookupsPerSecond());
     }
 
     private static double sumSentBytes(Fleet fleet) {

@@ -33,8 +33,21 @@ final class ExtensionLookup {
 
     /** Any completion of the result, such as by a timeout, ends the search. */
     static CompletableFuture<CompanyPage> lookupPage(FinchpostClient client, String company) {
-        var leadingRanges = new CompanyQuery(List.of(company), CompanyKeys.DEFAULT_PAGE_SIZE, null);
-        var search = client.executeQuery(TreeId.DATA, createQuery(company));
+        return executeQuery(
+                client, createQuery(company), new CompanyQuery(List.of(company), CompanyKeys.DEFAULT_PAGE_SIZE, null));
+    }
+
+    /** Like {@link #lookupPage}, for the badge in private mode: the score and the redirect record. */
+    static CompletableFuture<CompanyPage> lookupScore(FinchpostClient client, String company) {
+        Hash partitionHash = CompanyId.parse(company).partitionHash();
+        Query query = Query.of(
+                CompanyKeys.createScoreRange(partitionHash), KeyRange.ofPoint(Redirect.createKey(partitionHash)));
+        return executeQuery(client, query, new CompanyQuery(List.of(company), 0, null));
+    }
+
+    private static CompletableFuture<CompanyPage> executeQuery(
+            FinchpostClient client, Query query, CompanyQuery leadingRanges) {
+        var search = client.executeQuery(TreeId.DATA, query);
         var page = search.thenApply(result -> leadingRanges.extractPages(result).getFirst());
         var _ = page.whenComplete((_, _) -> search.cancel(true));
         return page;

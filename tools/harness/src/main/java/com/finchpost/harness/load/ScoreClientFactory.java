@@ -17,7 +17,7 @@ public record ScoreClientFactory(VerifyingClientFactory base) implements Observa
             throws IOException {
         SimulatedClient simulated = base.createClient(clientIndex, recorder, listener, observer);
         FinchpostClient client = (FinchpostClient) simulated.resources();
-        return simulated.withLookup(company -> client.lookupCompany(company, 0));
+        return simulated.withLookup(company -> ExtensionLookup.lookupScore(client, company));
     }
 
     @Override

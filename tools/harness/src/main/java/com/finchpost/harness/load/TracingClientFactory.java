@@ -8,6 +8,7 @@ import com.finchpost.client.selection.AttemptException;
 import com.finchpost.client.selection.AttemptListener;
 import com.finchpost.protocol.codec.Json;
 import com.finchpost.protocol.directory.NodeAddress;
+import com.finchpost.protocol.index.ReviewFilter;
 import com.finchpost.transport.ChannelCustomizer;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
@@ -83,6 +84,11 @@ public final class TracingClientFactory implements ObservableClientFactory, Clos
         SimulatedClient client =
                 clients.createClient(clientIndex, recorder, tracer, observer.andThen(tracer::observeConnection));
         return client.withLookup(company -> tracer.traceLookup(client, company));
+    }
+
+    @Override
+    public ReviewFilter getFilter() {
+        return clients.getFilter();
     }
 
     @Override

@@ -164,7 +164,7 @@ class PrivateLookupTest {
         assertThat(sectionCount).as("lookups that the gateway forwarded").isGreaterThan(10);
         assertThat(relayed).hasSizeGreaterThanOrEqualTo(companies.size()).allSatisfy(exchange -> {
             assertThat(exchange.request().query()).isEmpty();
-            assertThat(exchange.request().body()).hasSize(512 + ObliviousExchange.REQUEST_OVERHEAD_BYTES);
+            assertThat(exchange.request().body()).hasSize(256 + ObliviousExchange.REQUEST_OVERHEAD_BYTES);
             assertThat(exchange.response().join().getBody()).hasSize(2048 + ObliviousExchange.RESPONSE_OVERHEAD_BYTES);
         });
     }
