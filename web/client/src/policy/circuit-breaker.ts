@@ -1,21 +1,36 @@
 import type { PolicyContext } from './policy-context.js';
 import type { Search } from './search.js';
 
-/** A closed connection may be a shed one, but also an offline host, so it counts half, and only up to `OPEN_SCORE`. */
+/** A closed connection may be a shed one, but also an offline host, so outside an overload it counts half. */
 const BUSY_SCORE = 2;
+/** One refusal may come from a faulty mirror, or concern only its query. */
+const OVERLOAD_SCORE = 2 * BUSY_SCORE;
 const OPEN_SCORE = 3 * BUSY_SCORE;
 const MAX_SCORE = 6 * BUSY_SCORE;
-const MAX_BACKOFF_MILLIS = 30_000;
+const MAX_BACKOFF_MILLIS = 6000;
+/** A client that no node has told "busy" may lack any connection, so only this many refusals double its backoff. */
+const STEPS_PER_DOUBLING = 10;
+const MAX_STEP_COUNT = 4 * STEPS_PER_DOUBLING;
+/** This many consecutive silent retries are each replaced after one round, unless queues or closed connections show a real overload. */
+const PROMPT_RETRY_COUNT = 8;
 
 /**
  * Paces the retries of all lookups of a client while nodes refuse them. Refusals raise a score, and
- * answers lower it. From `OPEN_SCORE` on, each retry suspends the others for a backoff. A lookup's
- * first attempt is always sent, and its refusal suspends the retries of older lookups, so that an
- * overloaded network spends its capacity on answers that are still timely.
+ * answers lower it. From `OPEN_SCORE` on, the client retries once per round, and each refused retry
+ * suspends the others for a backoff. A request to a lost node costs the network nothing, so only a
+ * series of silent retries starts a backoff. A lookup's first attempt is always sent.
  */
 export class CircuitBreaker {
   #score = 0;
-  #retryScore = 0;
+  #backoffStepCount = 0;
+  /** The retries since the breaker opened or one was refused. */
+  #silentRetryCount = 0;
+  /** Whether a node has said "busy" since the last answer. */
+  #wasBusy = false;
+  /** Whether a node has closed a connection since the last answer. */
+  #wasClosed = false;
+  /** Whether the last answer came from a long queue. */
+  #wasNearlyFull = false;
   #retryMillis = 0;
   #lateRetryMillis = 0;
   #refusalEndMillis = 0;
@@ -30,44 +45,83 @@ export class CircuitBreaker {
     );
   }
 
+  /** Whether the breaker is open although no failover has been refused, so that only the region may be busy. */
+  awaitsFailover(): boolean {
+    return this.isOpen() && this.#backoffStepCount === 0;
+  }
+
   /** Whether a node was busy or closed the connection within `overloadMillis`. */
   wasRecentlyRefused(): boolean {
     return this.context.nowMillis < this.#refusalEndMillis;
   }
 
-  /** Whether a node has said that it is busy or nearly so, and refusals have continued since. */
+  /** Whether nodes have said that they are busy or nearly so, and refusals have continued since. */
   isOverloaded(): boolean {
     return this.context.nowMillis < this.#busyEndMillis;
   }
 
+  /** Whether the overload rests on more than closed connections since an answer that had no long queue. */
+  isOverloadConfirmed(): boolean {
+    return this.isOverloaded() && (this.#wasBusy || this.#wasNearlyFull);
+  }
+
+  /** An old lookup waits longer, so that an overloaded network spends its capacity on answers that are still timely. */
   allowsRetry(search: Search): boolean {
     const { nowMillis, parameters } = this.context;
-    // A lookup may replace one failover attempt whose node is silent.
-    if (!this.isOpen() || search.listAttempts().filter(({ isFailover }) => isFailover).length === 1)
+    const ageMillis = nowMillis - search.startMillis;
+    // An overloaded node would have refused the lookup by now.
+    if (
+      !this.isOpen() ||
+      (this.context.refusedMillis < search.startMillis &&
+        search.attemptsByUrl.size > 0 &&
+        ageMillis >= 2 * parameters.roundMillis)
+    )
       return true;
-    const isLate = nowMillis - search.startMillis > parameters.roundMillis;
+    const isLate = ageMillis > parameters.roundMillis;
     return nowMillis >= Math.max(this.#retryMillis, isLate ? this.#lateRetryMillis : 0);
   }
 
   recordRetry(): void {
-    if (!this.isOpen()) {
-      this.#retryScore = 0;
-      return;
-    }
-    // Refused first attempts show only that the same mirrors are still busy, so they do not lengthen this backoff.
-    this.#retryScore = Math.min(Math.max(this.#retryScore + BUSY_SCORE, OPEN_SCORE), this.#score);
-    this.#retryMillis = this.context.nowMillis + this.#drawBackoffMillis(this.#retryScore);
+    const { latency, nowMillis, parameters } = this.context;
+    this.#silentRetryCount = this.isOpen() ? this.#silentRetryCount + 1 : 0;
+    if (!this.isOpen()) return;
+    const doublingCount = Math.max(
+      0,
+      this.#silentRetryCount - (latency.isLoaded() || this.#wasClosed ? 1 : PROMPT_RETRY_COUNT),
+    );
+    this.#retryMillis =
+      nowMillis +
+      Math.min(parameters.roundMillis * 2 ** Math.min(doublingCount, 4), MAX_BACKOFF_MILLIS);
   }
 
-  recordRefusal(isBusy: boolean): void {
-    const { nowMillis, parameters } = this.context;
-    if (nowMillis >= this.#refusalEndMillis + parameters.overloadMillis) this.#score = 0;
-    this.#score = isBusy
-      ? Math.min(this.#score + BUSY_SCORE, MAX_SCORE)
-      : Math.max(this.#score, Math.min(this.#score + 1, OPEN_SCORE));
+  /** @param startsBackoff whether the refusal shows more than that the client's own mirrors are still busy */
+  recordRefusal(isBusy: boolean, startsBackoff: boolean): void {
+    const { nowMillis, parameters, random } = this.context;
+    if (nowMillis >= this.#refusalEndMillis + parameters.overloadMillis) {
+      this.#score = 0;
+      this.#backoffStepCount = 0;
+    }
+    this.#wasBusy ||= isBusy;
+    this.#wasClosed ||= !isBusy;
+    this.#score = Math.min(
+      this.#score + (isBusy || this.isOverloaded() ? BUSY_SCORE : 1),
+      MAX_SCORE,
+    );
     this.#refusalEndMillis = nowMillis + parameters.overloadMillis;
-    if (isBusy || this.isOverloaded()) this.recordOverload();
-    if (this.isOpen()) this.#lateRetryMillis = nowMillis + this.#drawBackoffMillis(this.#score);
+    if (this.isOverloaded() || (isBusy && this.#score >= OVERLOAD_SCORE)) this.recordOverload();
+    if (!startsBackoff || !this.isOpen()) return;
+    const backoffMillis = Math.min(
+      2 * parameters.roundMillis * 2 ** Math.floor(this.#backoffStepCount / STEPS_PER_DOUBLING),
+      MAX_BACKOFF_MILLIS,
+    );
+    const halfMillis = Math.floor(backoffMillis / 2);
+    this.#backoffStepCount = Math.min(
+      this.#backoffStepCount + (this.#wasBusy ? STEPS_PER_DOUBLING : 1),
+      MAX_STEP_COUNT,
+    );
+    this.#retryMillis = nowMillis + halfMillis + random.drawInteger(backoffMillis);
+    this.#silentRetryCount = 0;
+    this.#lateRetryMillis = this.#retryMillis + (this.#wasBusy ? halfMillis : 0);
   }
 
   recordOverload(): void {
@@ -85,14 +139,11 @@ export class CircuitBreaker {
       this.#busyEndMillis = 0;
     }
     this.#score = isLoaded ? Math.max(0, this.#score - BUSY_SCORE) : Math.floor(this.#score / 4);
-  }
-
-  #drawBackoffMillis(score: number): number {
-    const { parameters, random } = this.context;
-    const backoffMillis = Math.min(
-      2 * parameters.roundMillis * 2 ** (score - OPEN_SCORE),
-      MAX_BACKOFF_MILLIS,
-    );
-    return Math.floor(backoffMillis / 2) + random.drawInteger(backoffMillis);
+    this.#backoffStepCount = isLoaded
+      ? Math.max(0, this.#backoffStepCount - STEPS_PER_DOUBLING)
+      : 0;
+    this.#wasBusy = false;
+    this.#wasClosed = false;
+    this.#wasNearlyFull = isLoaded;
   }
 }

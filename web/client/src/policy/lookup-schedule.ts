@@ -7,7 +7,8 @@ import type { Attempt, Search } from './search.js';
 const FIRST_ROUND = 0;
 export const HEDGE_ROUND = 1;
 export const FAILOVER_ROUND = 2;
-const MAX_FAILOVER_WIDTH = 3;
+const SECOND_FAILOVER_ROUND = 3;
+const FAILOVER_WIDTH = 2;
 const MIN_SCAN_WIDTH = 2;
 /** Lengthens and spreads the rounds of thousands of pending lookups. */
 const ROUND_MILLIS_PER_LOOKUP = 10;
@@ -45,15 +46,25 @@ export class LookupSchedule {
     } else if (!this.#awaitsDownloads(search)) {
       if (roundIndex > FAILOVER_ROUND && this.isScanning(search)) {
         this.#startScanRound(search);
-      } else {
-        const maxWidth = roundIndex === FAILOVER_ROUND ? MAX_FAILOVER_WIDTH : Infinity;
-        // The region may be lost, unless one of its mirrors has responded.
-        const nearbyCount = roundIndex % 2 === 0 || search.responderRegion !== undefined ? 1 : 0;
+      } else if (
+        roundIndex <= SECOND_FAILOVER_ROUND &&
+        search.refusedRound === 0 &&
+        !breaker.isOverloaded()
+      ) {
+        // The nearby attempts usually answer before the second part, which then opens no distant connections.
+        const isFirstPart = roundIndex === FAILOVER_ROUND;
         this.#startRetries(
           search,
-          nearbyCount,
-          Math.min(maxWidth, parameters.distantWidth) + 1 - nearbyCount,
+          1,
+          isFirstPart ? Math.min(FAILOVER_WIDTH, parameters.distantWidth) : 1,
         );
+        delayMillis = isFirstPart
+          ? Math.min(coldMillis, delayMillis)
+          : Math.max(coldMillis, delayMillis - coldMillis);
+      } else {
+        // The region may be lost, unless one of its mirrors has responded.
+        const nearbyCount = roundIndex % 2 === 1 || search.responderRegion !== undefined ? 1 : 0;
+        this.#startRetries(search, nearbyCount, parameters.distantWidth + 1 - nearbyCount);
       }
     }
     this.origins.askIfDue(search, this.#awaitsDownloads(search));
@@ -61,6 +72,22 @@ export class LookupSchedule {
     search.roundDueMillis =
       context.nowMillis +
       Math.max(delayMillis, breaker.isOverloaded() ? parameters.roundMillis : 0);
+  }
+
+  /** A failover attempt that has connected is about to answer, so the next round would only add handshakes. */
+  postponeRound(search: Search, attempt: Attempt): void {
+    const { nowMillis, parameters } = this.context;
+    const elapsedMillis = nowMillis - attempt.startMillis;
+    // A preflight ends after 3 of 4 round trips, and a TCP handshake after 1 of 3. A forward may add another.
+    const remainingMillis = attempt.hasPreflight
+      ? Math.floor(elapsedMillis / 2)
+      : 3 * elapsedMillis + parameters.hedgeMarginMillis;
+    if (search.roundCount > FAILOVER_ROUND && !attempt.wasConnected && !this.isScanning(search)) {
+      search.roundDueMillis = Math.max(
+        search.roundDueMillis,
+        nowMillis + Math.min(remainingMillis, parameters.roundMillis),
+      );
+    }
   }
 
   /**
@@ -129,7 +156,8 @@ export class LookupSchedule {
       selector.selectMirror(latency.getSearchRegion(), () => true);
     this.#startIfPresent(search, first);
     if (first && table.isConnected(first)) {
-      search.roundCount = directory.isOrigin(first) ? FAILOVER_ROUND : HEDGE_ROUND;
+      const skipsHedge = directory.isOrigin(first) || breaker.isOverloaded();
+      search.roundCount = skipsHedge ? FAILOVER_ROUND : HEDGE_ROUND;
       return latency.getWarmDelayMillis();
     }
     // A mirror may have gone offline since its connection closed, so the hedges do not wait.
@@ -163,15 +191,21 @@ export class LookupSchedule {
 
   /** A wide round finds a working mirror behind silent ones sooner, but after a refusal it would add to an overload. */
   #startRetries(search: Search, nearbyCount: number, distantCount: number): void {
-    const { breaker, selector } = this.context;
-    if (search.refusedRound > 0 || breaker.isOverloaded()) {
+    const { latency, selector } = this.context;
+    if (search.refusedRound > 0 || this.context.isRefused(search)) {
       this.#startSingleRetry(search);
       return;
     }
     const earlierCount = search.attemptCount;
     this.#tryRetry(search, selector.selectProven(search));
-    if (distantCount > 0) this.#tryRetry(search, selector.selectShield(search));
-    for (let count = 0; count < distantCount + nearbyCount; count++) {
+    // A distant shield replaces a distant mirror, because it needs neither a preflight nor a forward.
+    let hasDistantShield = false;
+    for (let count = 0; count < 2 && distantCount > 0 && !hasDistantShield; count++) {
+      const shield = selector.selectShield(search);
+      hasDistantShield =
+        this.#tryRetry(search, shield) && shield?.region !== latency.getSearchRegion();
+    }
+    for (let count = hasDistantShield ? 1 : 0; count < distantCount + nearbyCount; count++) {
       const mirror =
         selector.selectRepeat(search, search.attemptCount) ??
         (count < distantCount ? selector.selectDistant(search) : selector.selectNearby(search));
@@ -191,19 +225,16 @@ export class LookupSchedule {
     let node = isKnownTurn ? known : undefined;
     if (search.roundCount <= FAILOVER_ROUND + 1 || search.roundCount % 2 === 1)
       node ??= selector.selectShield(search);
-    node ??= selector.selectRepeat(search, search.attemptCount);
-    // Other regions may be silent, and one refusal does not show that the whole region is busy.
+    if (!breaker.awaitsFailover()) node ??= selector.selectRepeat(search, search.attemptCount);
+    // Other regions may be silent. One refusal does not show that the whole region is busy, but only a response shows that it is not lost.
     const isNearbyTurn =
       search.roundCount % 2 === 0 ||
-      search.listAttempts().filter(({ isFailover }) => isFailover).length % 3 !== 0;
+      (search.responderRegion !== undefined && this.context.countSilentAttempts(search) % 3 !== 0);
     node ??=
       isNearbyTurn && !breaker.isOpen()
         ? selector.selectNearby(search)
         : selector.selectDistant(search);
-    node ??= selector.selectAny(search);
-    if (node && this.#tryRetry(search, node)) {
-      (search.attemptsByUrl.get(node.url) as Attempt).isFailover = !isKnownTurn;
-    }
+    this.#tryRetry(search, node ?? selector.selectAny(search));
   }
 
   /**

@@ -2,6 +2,9 @@ import type { NodeFilter } from './health-table.js';
 import type { PolicyContext } from './policy-context.js';
 import type { Search } from './search.js';
 
+/** Leaves time for a distant origin node within a deadline of 10 s. */
+const SHED_ORIGIN_MILLIS = 8000;
+
 /** When a lookup asks the origin. It is the last resort, and refusals delay it, because it cannot absorb an overload. */
 export class OriginSchedule {
   /** A busy origin node's peers are probably as busy, and a handshake costs them more than a refusal. */
@@ -11,9 +14,11 @@ export class OriginSchedule {
 
   constructor(private readonly context: PolicyContext) {}
 
-  recordBusyOrigin(): void {
+  /** Records that an origin node was busy or closed the connection. */
+  recordRefusal(isBusy: boolean): void {
     const { nowMillis, parameters } = this.context;
-    if (nowMillis >= this.#originConnectionMillis)
+    this.#overloadedOriginMillis = nowMillis + Math.floor(parameters.overloadMillis / 2);
+    if (isBusy && nowMillis >= this.#originConnectionMillis)
       this.#originConnectionMillis = nowMillis + parameters.attemptTimeoutMillis;
   }
 
@@ -64,7 +69,7 @@ export class OriginSchedule {
     if (
       (hasAnsweredMeanwhile && !hasShields) ||
       context.prefersOrigin() ||
-      (search.refusedRound === 0 && !breaker.isOverloaded())
+      !context.isRefused(search)
     )
       return true;
     // A browser cannot tell a shed connection from a blocked one. While a shield answers, the client has no stall.
@@ -72,8 +77,15 @@ export class OriginSchedule {
     return (
       (nowMillis >= this.#overloadedOriginMillis ||
         (context.latency.usesOrigin() && !breaker.isOverloaded())) &&
-      stallMillis >=
-        (breaker.isOverloaded() ? parameters.overloadMillis : parameters.blockedOriginMillis)
+      stallMillis >= this.#computeStallLimitMillis()
     );
+  }
+
+  /** Near the capacity, a few clients find no mirror that admits their handshake, and the origin can absorb those. */
+  #computeStallLimitMillis(): number {
+    const { breaker, parameters, stallMillis } = this.context;
+    if (!breaker.isOverloaded()) return parameters.blockedOriginMillis;
+    const isShed = !breaker.isOverloadConfirmed() && stallMillis >= SHED_ORIGIN_MILLIS;
+    return isShed ? 0 : parameters.overloadMillis;
   }
 }

@@ -12,6 +12,8 @@ import { SeededRandom } from './seeded-random.js';
 
 /** A repeated attempt, or one after a preflight, gets this many timeouts: its node or the link may be slow. */
 const SLOW_TIMEOUT_FACTOR = 4;
+/** This many silent attempts outweigh the refusals of earlier lookups, and twice as many the lookup's own. */
+const OUTAGE_SILENT_COUNT = 2;
 
 /** What the schedules of one client share: its knowledge of the nodes, its attempts, and the actions of the present event. */
 export class PolicyContext {
@@ -26,6 +28,8 @@ export class PolicyContext {
   lookupCount = 0;
   /** For how long lookups have been pending since one was answered. */
   stallMillis = 0;
+  /** When a mirror or shield last said "busy" to any lookup, or closed its connection. */
+  refusedMillis = 0;
   /** From when a client that the origin has answered starts its lookups there. */
   originPreferenceMillis = 0;
 
@@ -51,6 +55,24 @@ export class PolicyContext {
   hasSpareCapacity(): boolean {
     const { latency, breaker } = this;
     return !latency.isLoaded() && !breaker.wasRecentlyRefused() && !breaker.isOverloaded();
+  }
+
+  /** Whether refusals, rather than lost nodes, explain why `search` has no answer. */
+  isRefused(search: Search): boolean {
+    return search.refusedRound > 0
+      ? this.countSilentAttempts(search) < 2 * OUTAGE_SILENT_COUNT
+      : this.breaker.isOverloaded() && this.countSilentAttempts(search) < OUTAGE_SILENT_COUNT;
+  }
+
+  /** Counts the attempts that are late without any response, and have started since the client's last refusal. */
+  countSilentAttempts(search: Search): number {
+    const maxStartMillis = this.nowMillis - this.parameters.roundMillis;
+    return search
+      .listAttempts()
+      .filter(
+        ({ isResponding, startMillis }) =>
+          !isResponding && startMillis >= this.refusedMillis && startMillis <= maxStartMillis,
+      ).length;
   }
 
   computeStallMillis(search: Search): number {

@@ -16,7 +16,7 @@ export const DEFAULT_PARAMETERS = {
   silentConnectionMillis: 0,
   attemptTimeoutMillis: 5000,
   maxDownloadCount: 3,
-  loadedQueueMillis: 32,
+  loadedQueueMillis: 16,
   overloadMillis: 7000,
   originDelayMillis: 1500,
   blockedOriginMillis: 0,

@@ -17,8 +17,6 @@ export interface Attempt {
   /** Whether it opens a connection without a preflight, so that it can measure the TCP handshake. */
   readonly opensConnection: boolean;
   connectMillis?: number;
-  /** Whether it follows a refusal, and goes beyond the mirrors that the client was using. */
-  isFailover?: boolean;
   /** Set when its authentic response arrives. */
   verified?: { readonly atMillis: number; readonly queueMillis: number };
 }

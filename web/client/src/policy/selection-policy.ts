@@ -20,7 +20,7 @@ import { TimeSchedule } from './time-schedule.js';
 /** One failure may be a lost packet or a shed connection. */
 const PASS_COUNT = 2;
 /** From this multiple of `loadedQueueMillis`, a node is about to refuse, so the next lookups go to another. */
-const OVERFLOW_FACTOR = 4;
+const OVERFLOW_FACTOR = 8;
 const MAX_STORED_STALL_MILLIS = 3_600_000;
 
 /** One client's choice of nodes, as a function from its state and an event to actions. It equals the Java class of this name. */
@@ -175,7 +175,7 @@ export class SelectionPolicy {
     }
     table.recordConnection(node, event.failure.kind !== 'unreachable');
     if (!directory.isOrigin(node)) table.recordFailure(node, event.failure, nowMillis);
-    if (event.failure.kind === 'busy' && latency.usesOrigin()) breaker.recordRefusal(true);
+    if (event.failure.kind === 'busy' && latency.usesOrigin()) breaker.recordRefusal(true, false);
   }
 
   #handleSearchEvent(search: Search, event: SearchEvent): void {
@@ -328,7 +328,9 @@ export class SelectionPolicy {
     } else if (attempt.wasConnected && search.roundCount === HEDGE_ROUND) {
       // The connection had closed unnoticed, so the response is not late yet.
       search.roundDueMillis = attempt.startMillis + latency.getColdDelayMillis();
-    } else if (!wasCongested && this.#lookups.isCongested(search)) {
+    } else if (!this.#lookups.isCongested(search)) {
+      this.#lookups.postponeRound(search, attempt);
+    } else if (!wasCongested) {
       // A browser cannot stop a download, but it can keep a preflight from starting one.
       context.cancelAttempts(search, (other) => other.hasPreflight && !other.isResponding);
     }
@@ -424,28 +426,23 @@ export class SelectionPolicy {
   }
 
   #recordFailure(search: Search, attempt: Attempt, failure: Failure, hasTimedOut: boolean): void {
-    const { breaker, directory, latency, nowMillis } = this.#context;
+    const { directory, latency, nowMillis } = this.#context;
     const { node } = attempt;
     this.#context.recordFailure(search, attempt, failure);
     const isBusy = failure.kind === 'busy';
+    const isRefusal = isBusy || (failure.kind === 'unreachable' && !hasTimedOut);
     if (!search.isLookup) {
       if (isBusy) search.responderRegion ??= node.region;
       return;
     }
     if (attempt.verified) search.endAcceptance(nowMillis);
     if (directory.isOrigin(node)) {
-      if (isBusy) this.#origins.recordBusyOrigin();
+      if (isRefusal) this.#origins.recordRefusal(isBusy);
     } else if (!hasTimedOut) {
       search.responderRegion ??= node.region;
       // The first to respond serves as a prior, so that the race is not repeated.
       latency.homeRegion ??= search.responderRegion;
-      // The attempts of one round meet the same overload, so they count once.
-      if ((isBusy || failure.kind === 'unreachable') && search.refusedRound < search.roundCount) {
-        search.refusedRound = search.roundCount;
-        // A node that accepts a connection and then closes it is shedding load.
-        if (attempt.connectMillis !== undefined) breaker.recordOverload();
-        breaker.recordRefusal(isBusy);
-      }
+      if (isRefusal) this.#recordRefusal(search, attempt, isBusy);
     }
     // An attempt that was already late when this one started is not worth waiting for.
     if (
@@ -459,6 +456,22 @@ export class SelectionPolicy {
     ) {
       search.roundDueMillis = nowMillis;
     }
+  }
+
+  #recordRefusal(search: Search, attempt: Attempt, isBusy: boolean): void {
+    const { breaker, directory, latency, nowMillis } = this.#context;
+    this.#context.refusedMillis = nowMillis;
+    // The attempts of one round meet the same overload, so they count once.
+    if (search.refusedRound >= search.roundCount) return;
+    search.refusedRound = search.roundCount;
+    // A node that accepts a connection and then closes it is shedding load.
+    if (attempt.connectMillis !== undefined) breaker.recordOverload();
+    const isRegional =
+      isBusy &&
+      directory.isMirror(attempt.node) &&
+      directory.regions.length > 1 &&
+      attempt.node.region === latency.getSearchRegion();
+    breaker.recordRefusal(isBusy, attempt.startMillis > search.startMillis && !isRegional);
   }
 
   /** Whether a lookup has lasted as long as its failures warrant, and no node remains to be asked. */

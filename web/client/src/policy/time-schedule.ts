@@ -17,9 +17,18 @@ export class TimeSchedule {
 
   /** Leaves one attempt for the node that answers. A race of several regions would spend them all on distant mirrors. */
   followLookup(search: Search, node: NodeEntry): void {
-    const { directory, latency, parameters } = this.context;
+    const { directory, latency, parameters, table } = this.context;
+    const knowsRegion = latency.getSearchRegion() !== undefined || directory.regions.length === 1;
+    if (knowsRegion && search.attemptCount === 0 && !table.isConnected(node)) {
+      // The lookup needs a handshake anyway, and the shield's own proof saves the round trip of the relay.
+      const shield = directory.shields.find(
+        (other) =>
+          other.region === node.region && table.isHealthy(other) && !directory.isInactive(other),
+      );
+      if (shield) this.context.startAttempt(search, shield);
+    }
     if (
-      (latency.getSearchRegion() !== undefined || directory.regions.length === 1) &&
+      knowsRegion &&
       search.attemptCount < OPERATOR_COUNT - 1 &&
       listAsked(search).filter(({ region }) => region === node.region).length <
         parameters.raceWidth &&

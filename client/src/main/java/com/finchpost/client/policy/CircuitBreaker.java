@@ -2,20 +2,45 @@ package com.finchpost.client.policy;
 
 /**
  * Paces the retries of all lookups of a client while nodes refuse them. Refusals raise a score, and answers lower it. From
- * {@link #OPEN_SCORE} on, each retry suspends the others for a backoff. A lookup's first attempt is always sent, and its
- * refusal suspends the retries of older lookups, so that an overloaded network spends its capacity on answers that are still timely.
+ * {@link #OPEN_SCORE} on, the client retries once per round, and each refused retry suspends the others for a backoff. A
+ * request to a lost node costs the network nothing, so only a series of silent retries starts a backoff. A lookup's first attempt
+ * is always sent.
  */
 final class CircuitBreaker {
-    /** A closed connection may be a shed one, but also an offline host, so it counts half, and only up to {@link #OPEN_SCORE}. */
+    /** A closed connection may be a shed one, but also an offline host, so outside an overload it counts half. */
     private static final int BUSY_SCORE = 2;
+
+    /** One refusal may come from a faulty mirror, or concern only its query. */
+    private static final int OVERLOAD_SCORE = 2 * BUSY_SCORE;
 
     private static final int OPEN_SCORE = 3 * BUSY_SCORE;
     private static final int MAX_SCORE = 6 * BUSY_SCORE;
-    private static final long MAX_BACKOFF_MILLIS = 30_000;
+    private static final long MAX_BACKOFF_MILLIS = 6_000;
+
+    /** A client that no node has told "busy" may lack any connection, so only this many refusals double its backoff. */
+    private static final int STEPS_PER_DOUBLING = 10;
+
+    private static final int MAX_STEP_COUNT = 4 * STEPS_PER_DOUBLING;
+
+    /** This many consecutive silent retries are each replaced after one round, unless queues or closed connections show a real overload. */
+    private static final int PROMPT_RETRY_COUNT = 8;
 
     private final PolicyContext context;
     private int score;
-    private int retryScore;
+    private int backoffStepCount;
+
+    /** The retries since the breaker opened or one was refused. */
+    private int silentRetryCount;
+
+    /** Whether a node has said "busy" since the last answer. */
+    private boolean wasBusy;
+
+    /** Whether a node has closed a connection since the last answer. */
+    private boolean wasClosed;
+
+    /** Whether the last answer came from a long queue. */
+    private boolean wasNearlyFull;
+
     private long retryMillis;
     private long lateRetryMillis;
     private long refusalEndMillis;
@@ -29,53 +54,73 @@ final class CircuitBreaker {
         return score >= OPEN_SCORE && context.nowMillis < refusalEndMillis + context.parameters.overloadMillis();
     }
 
+    /** Returns whether the breaker is open although no failover has been refused, so that only the region may be busy. */
+    boolean awaitsFailover() {
+        return isOpen() && backoffStepCount == 0;
+    }
+
     /** Returns whether a node was busy or closed the connection within {@code overloadMillis}. */
     boolean wasRecentlyRefused() {
         return context.nowMillis < refusalEndMillis;
     }
 
-    /** Returns whether a node has said that it is busy or nearly so, and refusals have continued since. */
+    /** Returns whether nodes have said that they are busy or nearly so, and refusals have continued since. */
     boolean isOverloaded() {
         return context.nowMillis < busyEndMillis;
     }
 
+    /** Returns whether the overload rests on more than closed connections since an answer that had no long queue. */
+    boolean isOverloadConfirmed() {
+        return isOverloaded() && (wasBusy || wasNearlyFull);
+    }
+
+    /** An old lookup waits longer, so that an overloaded network spends its capacity on answers that are still timely. */
     boolean allowsRetry(Search search) {
-        // A lookup may replace one failover attempt whose node is silent.
+        long ageMillis = context.nowMillis - search.startMillis;
+        // An overloaded node would have refused the lookup by now.
         if (!isOpen()
-                || search.attemptsByUrl.values().stream()
-                                .filter(attempt -> attempt.isFailover)
-                                .count()
-                        == 1) {
+                || (context.refusedMillis < search.startMillis
+                        && !search.attemptsByUrl.isEmpty()
+                        && ageMillis >= 2L * context.parameters.roundMillis())) {
             return true;
         }
-        boolean isLate = context.nowMillis - search.startMillis > context.parameters.roundMillis();
+        boolean isLate = ageMillis > context.parameters.roundMillis();
         return context.nowMillis >= (isLate ? Math.max(retryMillis, lateRetryMillis) : retryMillis);
     }
 
     void recordRetry() {
+        silentRetryCount = isOpen() ? silentRetryCount + 1 : 0;
         if (isOpen()) {
-            // Refused first attempts show only that the same mirrors are still busy, so they do not lengthen this
-            // backoff.
-            retryScore = Math.min(Math.max(retryScore + BUSY_SCORE, OPEN_SCORE), score);
-            retryMillis = context.nowMillis + drawBackoffMillis(retryScore);
-        } else {
-            retryScore = 0;
+            int doublingCount = Math.clamp(
+                    silentRetryCount - (context.latency.isLoaded() || wasClosed ? 1 : PROMPT_RETRY_COUNT), 0, 4);
+            retryMillis = context.nowMillis
+                    + Math.min((long) context.parameters.roundMillis() << doublingCount, MAX_BACKOFF_MILLIS);
         }
     }
 
-    void recordRefusal(boolean isBusy) {
+    /** @param startsBackoff whether the refusal shows more than that the client's own mirrors are still busy */
+    void recordRefusal(boolean isBusy, boolean startsBackoff) {
         long nowMillis = context.nowMillis;
         long overloadMillis = context.parameters.overloadMillis();
         if (nowMillis >= refusalEndMillis + overloadMillis) {
             score = 0;
+            backoffStepCount = 0;
         }
-        score = isBusy ? Math.min(score + BUSY_SCORE, MAX_SCORE) : Math.max(score, Math.min(score + 1, OPEN_SCORE));
+        wasBusy |= isBusy;
+        wasClosed |= !isBusy;
+        score = Math.min(score + (isBusy || isOverloaded() ? BUSY_SCORE : 1), MAX_SCORE);
         refusalEndMillis = nowMillis + overloadMillis;
-        if (isBusy || isOverloaded()) {
+        if (isOverloaded() || (isBusy && score >= OVERLOAD_SCORE)) {
             recordOverload();
         }
-        if (isOpen()) {
-            lateRetryMillis = nowMillis + drawBackoffMillis(score);
+        if (startsBackoff && isOpen()) {
+            long backoffMillis = Math.min(
+                    (2L * context.parameters.roundMillis()) << (backoffStepCount / STEPS_PER_DOUBLING),
+                    MAX_BACKOFF_MILLIS);
+            backoffStepCount = Math.min(backoffStepCount + (wasBusy ? STEPS_PER_DOUBLING : 1), MAX_STEP_COUNT);
+            retryMillis = nowMillis + backoffMillis / 2 + context.random.drawInteger(backoffMillis);
+            silentRetryCount = 0;
+            lateRetryMillis = retryMillis + (wasBusy ? backoffMillis / 2 : 0);
         }
     }
 
@@ -94,11 +139,9 @@ final class CircuitBreaker {
             busyEndMillis = 0;
         }
         score = isLoaded ? Math.max(0, score - BUSY_SCORE) : score / 4;
-    }
-
-    private long drawBackoffMillis(int backoffScore) {
-        long backoffMillis =
-                Math.min((2L * context.parameters.roundMillis()) << (backoffScore - OPEN_SCORE), MAX_BACKOFF_MILLIS);
-        return backoffMillis / 2 + context.random.drawInteger(backoffMillis);
+        backoffStepCount = isLoaded ? Math.max(0, backoffStepCount - STEPS_PER_DOUBLING) : 0;
+        wasBusy = false;
+        wasClosed = false;
+        wasNearlyFull = isLoaded;
     }
 }

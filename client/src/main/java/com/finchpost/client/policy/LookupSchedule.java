@@ -1,8 +1,7 @@
 package com.finchpost.client.policy;
 
-import static java.util.Objects.requireNonNull;
-
 import com.finchpost.client.policy.Failure.Kind;
+import com.finchpost.client.policy.Search.Attempt;
 import com.finchpost.protocol.directory.NodeAddress;
 import java.util.List;
 import java.util.function.Predicate;
@@ -14,7 +13,8 @@ final class LookupSchedule {
     static final int HEDGE_ROUND = 1;
     static final int FAILOVER_ROUND = 2;
 
-    private static final int MAX_FAILOVER_WIDTH = 3;
+    private static final int SECOND_FAILOVER_ROUND = 3;
+    private static final int FAILOVER_WIDTH = 2;
     private static final int MIN_SCAN_WIDTH = 2;
 
     /** Lengthens and spreads the rounds of thousands of pending lookups. */
@@ -59,17 +59,37 @@ final class LookupSchedule {
         } else if (!awaitsDownloads(search)) {
             if (roundIndex > FAILOVER_ROUND && isScanning(search)) {
                 startScanRound(search);
+            } else if (roundIndex <= SECOND_FAILOVER_ROUND
+                    && search.refusedRound == 0
+                    && !context.breaker.isOverloaded()) {
+                // The nearby attempts usually answer before the second part, which then opens no distant connections.
+                boolean isFirstPart = roundIndex == FAILOVER_ROUND;
+                startRetries(search, 1, isFirstPart ? Math.min(FAILOVER_WIDTH, parameters.distantWidth()) : 1);
+                delayMillis = isFirstPart
+                        ? Math.min(coldMillis, delayMillis)
+                        : Math.max(coldMillis, delayMillis - coldMillis);
             } else {
-                int maxWidth = roundIndex == FAILOVER_ROUND ? MAX_FAILOVER_WIDTH : parameters.distantWidth();
                 // The region may be lost, unless one of its mirrors has responded.
-                int nearbyCount = roundIndex % 2 == 0 || search.responderRegion != null ? 1 : 0;
-                startRetries(search, nearbyCount, Math.min(maxWidth, parameters.distantWidth()) + 1 - nearbyCount);
+                int nearbyCount = roundIndex % 2 == 1 || search.responderRegion != null ? 1 : 0;
+                startRetries(search, nearbyCount, parameters.distantWidth() + 1 - nearbyCount);
             }
         }
         origins.askIfDue(search, awaitsDownloads(search));
         // An overloaded node's answer or refusal comes late, and another request would not speed it up.
         search.roundDueMillis = context.nowMillis
                 + Math.max(delayMillis, context.breaker.isOverloaded() ? parameters.roundMillis() : 0);
+    }
+
+    /** A failover attempt that has connected is about to answer, so the next round would only add handshakes. */
+    void postponeRound(Search search, Attempt attempt) {
+        long elapsedMillis = context.nowMillis - attempt.startMillis;
+        // A preflight ends after 3 of 4 round trips, and a TCP handshake after 1 of 3. A forward may add another.
+        long remainingMillis =
+                attempt.hasPreflight ? elapsedMillis / 2 : 3 * elapsedMillis + parameters.hedgeMarginMillis();
+        if (search.roundCount > FAILOVER_ROUND && !attempt.wasConnected && !isScanning(search)) {
+            search.roundDueMillis = Math.max(
+                    search.roundDueMillis, context.nowMillis + Math.min(remainingMillis, parameters.roundMillis()));
+        }
     }
 
     /**
@@ -137,7 +157,8 @@ final class LookupSchedule {
         if (first != null) {
             context.startAttempt(search, first);
             if (table.isConnected(first)) {
-                search.roundCount = context.directory.isOrigin(first) ? FAILOVER_ROUND : HEDGE_ROUND;
+                boolean skipsHedge = context.directory.isOrigin(first) || context.breaker.isOverloaded();
+                search.roundCount = skipsHedge ? FAILOVER_ROUND : HEDGE_ROUND;
                 return latency.getWarmDelayMillis();
             }
         }
@@ -175,16 +196,21 @@ final class LookupSchedule {
 
     /** A wide round finds a working mirror behind silent ones sooner, but after a refusal it would add to an overload. */
     private void startRetries(Search search, int nearbyCount, int distantCount) {
-        if (search.refusedRound > 0 || context.breaker.isOverloaded()) {
+        if (search.refusedRound > 0 || context.isRefused(search)) {
             startSingleRetry(search);
             return;
         }
         int earlierCount = search.attemptCount;
         tryRetry(search, selector.selectProven(search));
-        if (distantCount > 0) {
-            tryRetry(search, selector.selectShield(search));
+        // A distant shield replaces a distant mirror, because it needs neither a preflight nor a forward.
+        boolean hasDistantShield = false;
+        for (int count = 0; count < 2 && distantCount > 0 && !hasDistantShield; count++) {
+            NodeAddress shield = selector.selectShield(search);
+            hasDistantShield = shield != null
+                    && tryRetry(search, shield)
+                    && !shield.region().equals(latency.getSearchRegion());
         }
-        for (int count = 0; count < distantCount + nearbyCount; count++) {
+        for (int count = hasDistantShield ? 1 : 0; count < distantCount + nearbyCount; count++) {
             NodeAddress mirror = selector.selectRepeat(search, search.attemptCount);
             if (mirror == null) {
                 mirror = count < distantCount ? selector.selectDistant(search) : selector.selectNearby(search);
@@ -209,25 +235,19 @@ final class LookupSchedule {
         if (node == null && (search.roundCount <= FAILOVER_ROUND + 1 || search.roundCount % 2 == 1)) {
             node = selector.selectShield(search);
         }
-        if (node == null) {
+        if (node == null && !context.breaker.awaitsFailover()) {
             node = selector.selectRepeat(search, search.attemptCount);
         }
         if (node == null) {
-            // Other regions may be silent, and one refusal does not show that the whole region is busy.
+            // Other regions may be silent. One refusal does not show that the whole region is busy, but only a response
+            // shows that it is not lost.
             boolean isNearbyTurn = search.roundCount % 2 == 0
-                    || search.attemptsByUrl.values().stream()
-                                            .filter(attempt -> attempt.isFailover)
-                                            .count()
-                                    % 3
-                            != 0;
+                    || (search.responderRegion != null && context.countSilentAttempts(search) % 3 != 0);
             node = isNearbyTurn && !context.breaker.isOpen()
                     ? selector.selectNearby(search)
                     : selector.selectDistant(search);
         }
-        node = node != null ? node : selector.selectAny(search);
-        if (node != null && tryRetry(search, node)) {
-            requireNonNull(search.attemptsByUrl.get(node.url())).isFailover = !isKnownTurn;
-        }
+        tryRetry(search, node != null ? node : selector.selectAny(search));
     }
 
     /**

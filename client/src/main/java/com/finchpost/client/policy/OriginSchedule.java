@@ -5,6 +5,9 @@ import java.util.function.Predicate;
 
 /** When a lookup asks the origin. It is the last resort, and refusals delay it, because it cannot absorb an overload. */
 final class OriginSchedule {
+    /** Leaves time for a distant origin node within a deadline of 10 s. */
+    private static final long SHED_ORIGIN_MILLIS = 8_000;
+
     private final PolicyContext context;
     private final PolicyParameters parameters;
 
@@ -19,8 +22,10 @@ final class OriginSchedule {
         parameters = context.parameters;
     }
 
-    void recordBusyOrigin() {
-        if (context.nowMillis >= originConnectionMillis) {
+    /** Records that an origin node was busy or closed the connection. */
+    void recordRefusal(boolean isBusy) {
+        overloadedOriginMillis = context.nowMillis + parameters.overloadMillis() / 2;
+        if (isBusy && context.nowMillis >= originConnectionMillis) {
             originConnectionMillis = context.nowMillis + parameters.attemptTimeoutMillis();
         }
     }
@@ -47,17 +52,23 @@ final class OriginSchedule {
                 .anyMatch(origin -> context.table.getHealth(origin).answeredMillis > search.startMillis);
         if ((hasAnsweredMeanwhile && directory.getShields().isEmpty())
                 || context.prefersOrigin()
-                || (search.refusedRound == 0 && !context.breaker.isOverloaded())) {
+                || !context.isRefused(search)) {
             return true;
         }
         // A browser cannot tell a shed connection from a blocked one. While a shield answers, the client has no stall.
         long stallMillis = directory.getShields().isEmpty() ? context.computeStallMillis(search) : context.stallMillis;
         return (context.nowMillis >= overloadedOriginMillis
                         || (context.latency.usesOrigin() && !context.breaker.isOverloaded()))
-                && stallMillis
-                        >= (context.breaker.isOverloaded()
-                                ? parameters.overloadMillis()
-                                : parameters.blockedOriginMillis());
+                && stallMillis >= computeStallLimitMillis();
+    }
+
+    /** Near the capacity, a few clients find no mirror that admits their handshake, and the origin can absorb those. */
+    private long computeStallLimitMillis() {
+        if (!context.breaker.isOverloaded()) {
+            return parameters.blockedOriginMillis();
+        }
+        boolean isShed = !context.breaker.isOverloadConfirmed() && context.stallMillis >= SHED_ORIGIN_MILLIS;
+        return isShed ? 0 : parameters.overloadMillis();
     }
 
     private boolean awaitsOrigin(Search search) {

@@ -17,6 +17,9 @@ final class PolicyContext {
     /** A repeated attempt, or one after a preflight, gets this many timeouts: its node or the link may be slow. */
     private static final int SLOW_TIMEOUT_FACTOR = 4;
 
+    /** This many silent attempts outweigh the refusals of earlier lookups, and twice as many the lookup's own. */
+    private static final int OUTAGE_SILENT_COUNT = 2;
+
     final PolicyParameters parameters;
     final SeededRandom random;
     final LatencyEstimator latency;
@@ -35,6 +38,9 @@ final class PolicyContext {
 
     /** For how long lookups have been pending since one was answered. */
     long stallMillis;
+
+    /** When a mirror or shield last said "busy" to any lookup, or closed its connection. */
+    long refusedMillis;
 
     /** From when a client that the origin has answered starts its lookups there. */
     long originPreferenceMillis;
@@ -59,6 +65,22 @@ final class PolicyContext {
     /** Returns whether the client may spend the mirrors' capacity on hedges and probes. */
     boolean hasSpareCapacity() {
         return !latency.isLoaded() && !breaker.wasRecentlyRefused() && !breaker.isOverloaded();
+    }
+
+    /** Returns whether refusals, rather than lost nodes, explain why {@code search} has no answer. */
+    boolean isRefused(Search search) {
+        return search.refusedRound > 0
+                ? countSilentAttempts(search) < 2 * OUTAGE_SILENT_COUNT
+                : breaker.isOverloaded() && countSilentAttempts(search) < OUTAGE_SILENT_COUNT;
+    }
+
+    /** Counts the attempts that are late without any response, and have started since the client's last refusal. */
+    long countSilentAttempts(Search search) {
+        return search.attemptsByUrl.values().stream()
+                .filter(attempt -> !attempt.isResponding
+                        && attempt.startMillis >= refusedMillis
+                        && attempt.startMillis + parameters.roundMillis() <= nowMillis)
+                .count();
     }
 
     long computeStallMillis(Search search) {

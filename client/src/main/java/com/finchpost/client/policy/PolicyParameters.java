@@ -48,7 +48,7 @@ public record PolicyParameters(
             /* silentConnectionMillis= */ 0,
             /* attemptTimeoutMillis= */ 5_000,
             /* maxDownloadCount= */ 3,
-            /* loadedQueueMillis= */ 32,
+            /* loadedQueueMillis= */ 16,
             /* overloadMillis= */ 7_000,
             /* originDelayMillis= */ 1_500,
             /* blockedOriginMillis= */ 0,

@@ -30,9 +30,6 @@ final class Search {
 
         long connectMillis = NEVER;
 
-        /** Whether it follows a refusal, and goes beyond the mirrors that the client was using. */
-        boolean isFailover;
-
         /** When its authentic response arrived. */
         long verifiedMillis = NEVER;
 

@@ -39,7 +39,7 @@ public final class SelectionPolicy {
     private static final int PASS_COUNT = 2;
 
     /** From this multiple of {@code loadedQueueMillis}, a node is about to refuse, so the next lookups go to another. */
-    private static final int OVERFLOW_FACTOR = 4;
+    private static final int OVERFLOW_FACTOR = 8;
 
     private static final long MAX_STORED_STALL_MILLIS = 3_600_000;
 
@@ -120,7 +120,7 @@ public final class SelectionPolicy {
                     table.recordFailure(node, failure, context.nowMillis);
                 }
                 if (failure.kind() == Kind.BUSY && latency.usesOrigin()) {
-                    context.breaker.recordRefusal(true);
+                    context.breaker.recordRefusal(true, false);
                 }
             }
         }
@@ -346,7 +346,9 @@ public final class SelectionPolicy {
         } else if (attempt.wasConnected && search.roundCount == LookupSchedule.HEDGE_ROUND) {
             // The connection had closed unnoticed, so the response is not late yet.
             search.roundDueMillis = attempt.startMillis + latency.getColdDelayMillis();
-        } else if (!wasCongested && lookups.isCongested(search)) {
+        } else if (!lookups.isCongested(search)) {
+            lookups.postponeRound(search, attempt);
+        } else if (!wasCongested) {
             // A browser cannot stop a download, but it can keep a preflight from starting one.
             context.cancelAttempts(search, other -> other.hasPreflight && !other.isResponding);
         }
@@ -437,6 +439,7 @@ public final class SelectionPolicy {
     private void recordFailure(Search search, Attempt attempt, Failure failure, boolean hasTimedOut) {
         context.recordFailure(search, attempt, failure);
         boolean isBusy = failure.kind() == Kind.BUSY;
+        boolean isRefusal = isBusy || (failure.kind() == Kind.UNREACHABLE && !hasTimedOut);
         if (!search.isLookup) {
             if (isBusy) {
                 search.recordResponder(attempt.node);
@@ -447,8 +450,8 @@ public final class SelectionPolicy {
             search.endAcceptance(context.nowMillis);
         }
         if (context.directory.isOrigin(attempt.node)) {
-            if (isBusy) {
-                origins.recordBusyOrigin();
+            if (isRefusal) {
+                origins.recordRefusal(isBusy);
             }
         } else if (!hasTimedOut) {
             search.recordResponder(attempt.node);
@@ -456,14 +459,8 @@ public final class SelectionPolicy {
                 // The first to respond serves as a prior, so that the race is not repeated.
                 latency.homeRegion = search.responderRegion;
             }
-            // The attempts of one round meet the same overload, so they count once.
-            if ((isBusy || failure.kind() == Kind.UNREACHABLE) && search.refusedRound < search.roundCount) {
-                search.refusedRound = search.roundCount;
-                if (attempt.connectMillis != Search.NEVER) {
-                    // A node that accepts a connection and then closes it is shedding load.
-                    context.breaker.recordOverload();
-                }
-                context.breaker.recordRefusal(isBusy);
+            if (isRefusal) {
+                recordRefusal(search, attempt, isBusy);
             }
         }
         // An attempt that was already late when this one started is not worth waiting for.
@@ -474,6 +471,24 @@ public final class SelectionPolicy {
                         || !lookups.isScanning(search))) {
             search.roundDueMillis = context.nowMillis;
         }
+    }
+
+    private void recordRefusal(Search search, Attempt attempt, boolean isBusy) {
+        context.refusedMillis = context.nowMillis;
+        // The attempts of one round meet the same overload, so they count once.
+        if (search.refusedRound >= search.roundCount) {
+            return;
+        }
+        search.refusedRound = search.roundCount;
+        if (attempt.connectMillis != Search.NEVER) {
+            // A node that accepts a connection and then closes it is shedding load.
+            context.breaker.recordOverload();
+        }
+        boolean isRegional = isBusy
+                && context.directory.isMirror(attempt.node)
+                && context.directory.getRegions().size() > 1
+                && attempt.node.region().equals(latency.getSearchRegion());
+        context.breaker.recordRefusal(isBusy, attempt.startMillis > search.startMillis && !isRegional);
     }
 
     /** Returns whether a lookup has lasted as long as its failures warrant, and no node remains to be asked. */

@@ -29,6 +29,15 @@ final class TimeSchedule {
     void followLookup(Search search, NodeAddress node) {
         boolean knowsRegion = context.latency.getSearchRegion() != null
                 || context.directory.getRegions().size() == 1;
+        if (knowsRegion && search.attemptCount == 0 && !context.table.isConnected(node)) {
+            // The lookup needs a handshake anyway, and the shield's own proof saves the round trip of the relay.
+            context.directory.getShields().stream()
+                    .filter(shield -> shield.region().equals(node.region())
+                            && context.table.isHealthy(shield)
+                            && !context.directory.isInactive(shield))
+                    .findFirst()
+                    .ifPresent(shield -> context.startAttempt(search, shield));
+        }
         if (knowsRegion
                 && search.attemptCount < OPERATOR_COUNT - 1
                 && listAsked(search).stream()

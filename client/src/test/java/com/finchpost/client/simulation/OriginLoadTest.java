@@ -71,7 +71,6 @@ class OriginLoadTest {
                 .isLessThan(0.5);
     }
 
-    /** Expected to fail: journal/health-table.md. */
     @Test
     void noBrowserLookupFailsWhileOneRegionIsBusyWithoutShields() {
         var fleet = new SimulatedFleet(PolicyParameters.DEFAULT, 1).modelOriginLoad();
@@ -79,8 +78,36 @@ class OriginLoadTest {
         fleet.forwardedShare = 0.28;
         double failedShare = findScenario("region busy").run().apply(fleet).computeFailedShare();
 
-        assertThat(failedShare).isLessThan(0.005);
-        assertThatThrownBy(() -> assertThat(failedShare).isZero()).isInstanceOf(AssertionError.class);
+        assertThat(failedShare).isZero();
+    }
+
+    /** journal/bugs/refusal-hides-lost-region.md */
+    @ParameterizedTest
+    @CsvSource(
+            delimiter = '|',
+            value = {"busy, 4 lost | false", "busy, 4 lost | true", "429s, 4 lost | false"})
+    void earlierRefusalsDoNotKeepBrowsersInALostRegion(String scenarioName, boolean hasShields) {
+        var fleet = new SimulatedFleet(PolicyParameters.DEFAULT, 1).modelOriginLoad();
+        fleet.useBrowsers();
+        fleet.hasShields = hasShields;
+        SimulatedPopulation clients = findScenario(scenarioName).run().apply(fleet);
+
+        assertThat(clients.computeFailedShare()).isZero();
+        assertThat(clients.computeWaitMillis(99)).isLessThan(2_000);
+    }
+
+    @ParameterizedTest
+    @CsvSource(
+            delimiter = '|',
+            value = {"bench, 2 lost | 750", "bench, 4 lost | 1200", "peak, every 2nd lost | 600"})
+    void browsersWithShieldsMeetTheTargetsAfterALoss(String scenarioName, int maxMillis) {
+        var fleet = new SimulatedFleet(PolicyParameters.DEFAULT, 1).modelOriginLoad();
+        fleet.useBrowsers();
+        fleet.hasShields = true;
+        fleet.forwardedShare = 0.28;
+        SimulatedPopulation clients = findScenario(scenarioName).run().apply(fleet);
+
+        assertThat(clients.computeWaitMillis(99)).isLessThan(maxMillis);
     }
 
     private static Scenario findScenario(String name) {

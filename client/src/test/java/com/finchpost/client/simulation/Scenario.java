@@ -60,6 +60,13 @@ record Scenario(String name, Function<SimulatedFleet, SimulatedPopulation> run) 
                 fleet.setRegions(index -> index < 2, Behavior.SILENT);
                 clients.restartClients(index -> index < 2);
             }),
+            ofRegionLoss("bench, 2 lost", 2, (_, _) -> {}),
+            ofRegionLoss("bench, 4 lost", 4, (_, _) -> {}),
+            ofRegionLoss("429s, 4 lost", 4, (fleet, _) -> fleet.sourcelessShare = 0.05),
+            ofRegionLoss("busy, 4 lost", 4, (fleet, clients) -> {
+                fleet.mirrors.forEach(mirror -> mirror.shedCount = 10);
+                clients.offerTraffic(5_000);
+            }),
             ofFault("region busy", 10_000, (fleet, _) -> fleet.setMirrors(index -> index < 1, Behavior.BUSY)),
             ofFault("region back", 20_000, (fleet, clients) -> {
                 fleet.setRegions(index -> index < 2, Behavior.SILENT);
@@ -172,6 +179,20 @@ record Scenario(String name, Function<SimulatedFleet, SimulatedPopulation> run) 
             clients.offerTraffic(15_000);
             fault.inject(fleet, clients);
             clients.measureTraffic(durationMillis);
+            return clients;
+        });
+    }
+
+    /** The fleet and the rate of {@code bench network}. */
+    private static Scenario ofRegionLoss(String name, int lostRegionCount, Fault earlierFault) {
+        return new Scenario(name, fleet -> {
+            var clients = new SimulatedPopulation(fleet.addNodes(20), _ -> true, CLIENT_COUNT);
+            clients.lookupsPerClientSecond = 0.5;
+            clients.offerTraffic(10_000);
+            earlierFault.inject(fleet, clients);
+            clients.offerTraffic(10_000);
+            fleet.setRegions(index -> index < lostRegionCount, Behavior.SILENT);
+            clients.measureTraffic(10_000);
             return clients;
         });
     }

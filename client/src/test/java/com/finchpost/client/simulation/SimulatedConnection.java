@@ -197,6 +197,9 @@ final class SimulatedConnection {
         if (route == Route.TIME ? !fleet.isSigning() || node.isShedding() : !node.tryAdmitRequest()) {
             return BUSY;
         }
+        if (route == Route.LOOKUP && fleet.drawIsSourceless(node)) {
+            return BUSY;
+        }
         return switch (node.behavior) {
             case FORGING -> Failure.of(Kind.FORGED);
             case BEHIND -> route == Route.TIME ? null : Failure.of(Kind.BEHIND);

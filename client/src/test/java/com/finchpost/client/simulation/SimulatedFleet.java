@@ -46,6 +46,9 @@ final class SimulatedFleet {
     double faultyShare = 0.1;
     double forwardedShare = 0.6;
 
+    /** The share of lookups that a mirror refuses with status 429 although it is idle, because it reaches no holder. */
+    double sourcelessShare;
+
     /** The share of answers that another process overtakes. */
     double overtakenShare;
 
@@ -238,6 +241,10 @@ final class SimulatedFleet {
 
     double getRootMillis(SimulatedNode node) {
         return node.behavior == Behavior.FROZEN ? node.frozenMillis : Math.min(time.nowMillis - 2000, lastSignedMillis);
+    }
+
+    boolean drawIsSourceless(SimulatedNode node) {
+        return sourcelessShare > 0 && !node.isOrigin && !node.isShield && random.nextDouble() < sourcelessShare;
     }
 
     int drawAnswerBytes() {
