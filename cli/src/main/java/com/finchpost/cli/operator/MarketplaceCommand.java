@@ -1,6 +1,7 @@
 package com.finchpost.cli.operator;
 
 import static com.google.common.base.Preconditions.checkArgument;
+import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.finchpost.cli.terminal.ReasonOption;
 import com.finchpost.origin.admin.RecordClient;
@@ -10,7 +11,9 @@ import com.finchpost.protocol.company.SellerName;
 import com.finchpost.protocol.redirect.Redirect;
 import com.finchpost.protocol.redirect.SellerRule;
 import java.io.IOException;
+import java.net.URLEncoder;
 import java.util.List;
+import java.util.regex.Pattern;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;
@@ -19,6 +22,9 @@ import picocli.CommandLine.Parameters;
         name = "marketplace",
         description = "Set the URL rules that make a marketplace's sellers companies of their own.")
 public final class MarketplaceCommand extends EditCommand {
+    private static final Pattern URL_START = Pattern.compile("[^/?]*(://|\\.)");
+    private static final Pattern NON_ASCII = Pattern.compile("\\P{ASCII}+");
+
     @Command(name = "set", description = "Replace the rules of HOST. A seller's records belong to HOST~ID.")
     void setRules(
             @Mixin AdminOptions admin,
@@ -56,17 +62,19 @@ public final class MarketplaceCommand extends EditCommand {
         }
     }
 
-    /** Also accepts a pasted URL of the marketplace, in which {@code {seller}} replaces the id. */
-    private static SellerRule parseRule(String pattern, CompanyId marketplace) {
-        if (!pattern.contains("://")) {
-            return new SellerRule(pattern);
+    /** Also accepts a URL of the marketplace as an address bar shows it, in which {@code {seller}} replaces the id. */
+    private static SellerRule parseRule(String input, CompanyId marketplace) {
+        String pattern = input;
+        if (URL_START.matcher(input).lookingAt()) {
+            checkArgument(
+                    CompanyHost.hashCompany(input).equals(marketplace.partitionHash()),
+                    "rule '%s' is not a URL of %s",
+                    input,
+                    marketplace);
+            pattern = CompanyHost.extractPath(input);
         }
-        checkArgument(
-                CompanyHost.hashCompany(pattern).equals(marketplace.partitionHash()),
-                "rule '%s' is not a URL of %s",
-                pattern,
-                marketplace);
-        return new SellerRule(CompanyHost.extractPath(pattern));
+        pattern = NON_ASCII.matcher(pattern).replaceAll(match -> URLEncoder.encode(match.group(), UTF_8));
+        return new SellerRule(pattern.startsWith("?") ? "/" + pattern : pattern);
     }
 
     private static RedirectEdit fetchMarketplace(AdminOptions admin, String host)

@@ -89,16 +89,20 @@ class RedirectTest {
     @Test
     void sellerPageNeverHasTheMarketplacesScore() throws IOException {
         origin.runSuccessfully(
-                "marketplace", "set", "market.test", "/stores/{seller}", "https://market.test/sp?id={seller}");
+                "marketplace",
+                "set",
+                "market.test",
+                "/stores/{seller}",
+                "https://market.test/sp?id={seller}",
+                "www.market.test/l\u00e4den/{seller}");
         origin.runSuccessfully("review", "add", "market.test~M\u00fcller", "--value", "good", "--score", "5");
 
         assertThat(origin.runSuccessfully("marketplace", "show", "market.test"))
-                .isEqualTo("/stores/{seller}\n/sp?id={seller}\n");
-        assertThat(Stream.of("/help", "/stores/SCAM/items", "/sp?id=M%C3%BCller", "/stores/new")
+                .isEqualTo("/stores/{seller}\n/sp?id={seller}\n/l%C3%A4den/{seller}\n");
+        assertThat(Stream.of("/help", "/L\u00e4den/SCAM/items", "/sp?id=M%C3%BCller", "/stores/new")
                         .map(path -> lookupScore("https://www.market.test" + path)))
                 .containsExactly("\"4.4\"", "\"1\"", "\"5\"", "null");
-        assertThat(origin.runSuccessfully("audit", "--company", "market.test~m\u00fcller"))
-                .contains("m%c3%bcller");
+        assertThat(origin.runSuccessfully("audit", "market.test~m\u00fcller")).contains("m%c3%bcller");
         assertFails(origin.runCommand("marketplace", "set", "market.test", "/stores/(.*)"), "{seller} exactly once");
 
         origin.runSuccessfully("marketplace", "remove", "market.test");
