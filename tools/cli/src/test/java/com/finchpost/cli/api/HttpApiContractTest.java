@@ -257,6 +257,9 @@ class HttpApiContractTest {
         runSuccessfully("admin", "shards", "split", config, "16");
         runSuccessfully("admin", "shards", "cancel-split", config);
         assertThat(runSuccessfully("admin", "shards", "status", config)).startsWith("Shards: 16 (at most 512)");
+        runSuccessfully("alias", "add", "contract-alias.example", "contract-target.example", config);
+        assertThat(runSuccessfully("alias", "list", "contract-target.example", config))
+                .isEqualTo("contract-alias.example contract-target.example\n");
         runSuccessfully("admin", "purge", config);
         fetchText("origin-0", "/v1/purge");
         sendRequest(HttpRequest.get(cluster.getNode("origin-0").url() + "/v1/admin/log-format")
