@@ -17,6 +17,12 @@ export interface Coordinates {
   readonly longitude: number;
 }
 
+/** A mirror's `operator` and `gateway_key` when `client.json` was exported. */
+export interface ConfiguredGateway {
+  readonly operator: string;
+  readonly key: string;
+}
+
 /** The contents of `client.json`. */
 export interface ClientConfig {
   readonly format: 1 | 2;
@@ -28,6 +34,8 @@ export interface ClientConfig {
   readonly shields?: readonly NodeAddress[] | null;
   /** Only in format 2: the located regions by name. */
   readonly regions?: Readonly<Record<string, Coordinates>> | null;
+  /** Only in format 2: by mirror id. They spare a new client a round trip before its first private lookup. */
+  readonly gateways?: Readonly<Record<string, ConfiguredGateway>> | null;
   readonly region?: string | null;
   readonly ca_certificate?: string | null;
   readonly allow_private_addresses?: boolean;
@@ -57,6 +65,8 @@ const COORDINATE_RULES: MemberRules = {
   longitude: ['-180 to 180', (value) => typeof value === 'number' && Math.abs(value) <= 180],
 };
 
+const GATEWAY_RULES: MemberRules = { operator: ['text', isString], key: ['text', isString] };
+
 const CONFIG_RULES: MemberRules = {
   format: ['1 or 2', (value) => value === 1 || value === 2],
   trust_root: ['a signed note', isString],
@@ -65,6 +75,7 @@ const CONFIG_RULES: MemberRules = {
   mirrors: ['an array', Array.isArray],
   shields: ['an array', (value) => value == null || Array.isArray(value)],
   regions: ['an object', (value) => value == null || isObject(value)],
+  gateways: ['an object', (value) => value == null || isObject(value)],
   region: ['a lowercase name', (value) => value == null || isName(value)],
   ca_certificate: ['PEM text', (value) => value == null || isString(value)],
   allow_private_addresses: [
@@ -100,6 +111,10 @@ export async function parseClientConfig(
     }
     checkMembers(`config.regions.${name}`, coordinates, COORDINATE_RULES);
   }
+  if (listed.format === 1 && listed.gateways)
+    throw new TypeError('config.format is 1, but gateways need format 2');
+  for (const [id, gateway] of Object.entries(listed.gateways ?? {}))
+    checkMembers(`config.gateways.${id}`, gateway, GATEWAY_RULES);
   const shieldUrls = new Set(listed.shields?.map(({ url }) => url));
   const mirrors = listed.mirrors.filter((node, index) => {
     if (hasUnparsableHost(node)) return false;

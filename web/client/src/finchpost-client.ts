@@ -224,6 +224,7 @@ export class FinchpostClient {
       privateResources &&
       new PrivateFetcher({
         ...privateResources,
+        configuredGateways: config.gateways,
         searcher: this.#searcher,
         getDirectory: () => this.#directory.getDirectory(),
         refreshDirectory: (source) => this.#refreshDirectoryIfDue(source),

@@ -133,6 +133,23 @@ describe('a private client', { concurrency: true }, () => {
     assert.match(paths[0] ?? '', /^\/v1\/relay\//);
   });
 
+  for (const isCurrent of [true, false]) {
+    it(`reads the directory only if the configured keys fail, which they ${isCurrent ? 'do not' : 'do'}`, async (context) => {
+      const fleet = new PrivateFleet([{}, {}]);
+      const key = isCurrent ? Buffer.from(GATEWAY_KEY).toString('base64') : 'AAAA';
+      const gateways = {
+        'mirror-0': { operator: 'mirror-0', key },
+        'mirror-1': { operator: 'mirror-1', key },
+      };
+      fleet.config = { ...fleet.config, format: 2, gateways };
+      const client = await fleet.openPrivateClient(context);
+
+      assert.equal((await client.lookupCompanies(['shop.example'])).companies[0]?.score, SCORE);
+      const paths = fleet.requests.map(({ path }) => path).filter((path) => path !== '/v1/time');
+      assert.match(paths[0] ?? '', isCurrent ? /^\/v1\/relay\// : /^\/v1\/directory$/);
+    });
+  }
+
   for (const [name, members] of Object.entries({
     'of one operator': { operator: 'alice' },
     'of release 0.6.0': { gateway_key: undefined },

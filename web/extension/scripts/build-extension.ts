@@ -92,7 +92,8 @@ async function bundleScripts(
     target: 'es2023',
     plugins: [STYLE_PLUGIN, LAZY_ENCAPSULATION_PLUGIN],
     define: {
-      COMPACT_CONFIG: JSON.stringify(encodeCompactConfig(config)),
+      COMPACT_CONFIG: JSON.stringify(encodeCompactConfig({ ...config, gateways: undefined })),
+      GATEWAYS_JSON: JSON.stringify(JSON.stringify(config.gateways ?? {})),
       MESSAGES_BY_LOCALE: JSON.stringify(serializeMessages()),
       REVIEW_LINKS: JSON.stringify(options.reviewLinks ?? {}),
       STATE_DATABASE_NAME: JSON.stringify(`finchpost/${stateId}`),

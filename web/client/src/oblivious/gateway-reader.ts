@@ -1,5 +1,5 @@
-/** The signed entries of a relay and its gateways. The client names them, so the relay cannot add any. */
-import { isNodeAddress, type NodeAddress } from '../config.js';
+/** Finds a relay's gateways in the configuration, or in signed entries. The client names those, so the relay cannot add any. */
+import { type ClientConfig, isNodeAddress, type NodeAddress } from '../config.js';
 import { TransportError } from '../errors.js';
 import type { NodeDirectory, NodeEntry } from '../policy/node-directory.js';
 import { decodeUtf8, utf8ToBytes } from '../protocol/bytes.js';
@@ -10,6 +10,35 @@ import { GATEWAY_COUNT, rankGateways } from './gateway-ranking.js';
 
 type SignedEntry = NodeAddress & Record<string, unknown>;
 
+/** Returns undefined if `configured` lacks the relay or a gateway for it. An operator in `directory` is newer. */
+export function findConfiguredGateways(
+  relay: NodeEntry,
+  directory: NodeDirectory,
+  configured: ClientConfig['gateways'],
+  day: number,
+  keyEpoch: bigint,
+): RelayEntry | undefined {
+  const findGateway = ({ id }: NodeEntry) =>
+    configured && Object.hasOwn(configured, id) ? configured[id] : undefined;
+  const own = findGateway(relay);
+  if (!own) return undefined;
+  const operator = relay.operator ?? own.operator;
+  const usable = rankKnownMirrors(relay, directory, day).flatMap((mirror) => {
+    const gateway = findGateway(mirror);
+    return gateway && (mirror.operator ?? gateway.operator) !== operator
+      ? [{ ...mirror, key: gateway.key }]
+      : [];
+  });
+  if (usable.length === 0) return undefined;
+  return {
+    relayUrl: relay.url,
+    operator,
+    day,
+    keyEpoch: String(keyEpoch),
+    gateways: shuffleGateways(relay, usable),
+  };
+}
+
 /** A client that knows few mirrors may have an old list, so it reads the directory's first page instead. */
 export function createGatewayQuery(relay: NodeEntry, directory: NodeDirectory, day: number): Query {
   const partitionHash = hashPartitionKey('mirror');
@@ -17,14 +46,7 @@ export function createGatewayQuery(relay: NodeEntry, directory: NodeDirectory, d
     const key = utf8ToBytes(`${region}/${id}`);
     return { partitionHash, low: key, high: key, limit: 1 };
   };
-  const rankActive = (mirrors: readonly NodeEntry[]) =>
-    rankGateways(
-      relay,
-      mirrors.filter((mirror) => !directory.isInactive(mirror)),
-      day,
-    );
-  const nearby = rankActive(directory.getMirrorsIn(relay.region));
-  const ranked = nearby.length < GATEWAY_COUNT ? rankActive(directory.mirrors) : nearby;
+  const ranked = rankKnownMirrors(relay, directory, day);
   return new Query([
     createEntryRange(relay),
     ...(ranked.length < GATEWAY_COUNT
@@ -59,14 +81,30 @@ export function selectGateways(
         ? [{ id, url, region, weight, role: 'mirror', status: 'online', key }]
         : [],
   );
-  const gateways = rankGateways(relay, usable, day)
-    .map((gateway) => ({ gateway, order: Number(gateway.region !== relay.region) + Math.random() }))
-    .sort((left, right) => left.order - right.order)
-    .map(({ gateway }) => gateway);
+  const gateways = shuffleGateways(relay, rankGateways(relay, usable, day));
   if (gateways.length === 0) {
     throw new TransportError('unreachable', 'this relay has no online gateway of another operator');
   }
   return { relayUrl: relay.url, operator, day, keyEpoch: String(root.keyEpoch), gateways };
+}
+
+function rankKnownMirrors(relay: NodeEntry, directory: NodeDirectory, day: number): NodeEntry[] {
+  const rankActive = (mirrors: readonly NodeEntry[]) =>
+    rankGateways(
+      relay,
+      mirrors.filter((mirror) => !directory.isInactive(mirror)),
+      day,
+    );
+  const nearby = rankActive(directory.getMirrorsIn(relay.region));
+  return nearby.length < GATEWAY_COUNT ? rankActive(directory.mirrors) : nearby;
+}
+
+/** Those of the relay's region stay first. */
+function shuffleGateways(relay: NodeEntry, gateways: readonly Gateway[]): Gateway[] {
+  return gateways
+    .map((gateway) => ({ gateway, order: Number(gateway.region !== relay.region) + Math.random() }))
+    .sort((left, right) => left.order - right.order)
+    .map(({ gateway }) => gateway);
 }
 
 function parseEntry(value: Uint8Array): SignedEntry | undefined {

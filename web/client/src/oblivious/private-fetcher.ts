@@ -1,4 +1,5 @@
 import { base64, base64urlnopad } from '@scure/base';
+import type { ClientConfig } from '../config.js';
 import { GatewayError, getErrorMessage, TransportError } from '../errors.js';
 import { convertStatus, type NodeResponse } from '../network/node-connection.js';
 import {
@@ -17,7 +18,7 @@ import { classifyFailure, isAttemptError } from '../selection/attempt-error.js';
 import type { Attempt, Searcher } from '../selection/searcher.js';
 import type { Gateway, GatewayCache, RelayEntry } from './gateway-cache.js';
 import { computeDay } from './gateway-ranking.js';
-import { createGatewayQuery, selectGateways } from './gateway-reader.js';
+import { createGatewayQuery, findConfiguredGateways, selectGateways } from './gateway-reader.js';
 
 /** 4 MiB, the nonce and the tag. */
 const MAX_RESPONSE_BYTES = (4 << 20) + 32;
@@ -31,6 +32,7 @@ export interface PrivateResources {
 }
 
 export interface PrivateFetcherOptions extends PrivateResources {
+  readonly configuredGateways: ClientConfig['gateways'];
   readonly searcher: Searcher;
   readonly getDirectory: () => NodeDirectory;
   /** Starts a refresh from `source` if one is due. */
@@ -64,6 +66,9 @@ export function createInnerRequest(query: Query, relayOperator: string): Request
  * no cost would steer clients to its own.
  */
 export class PrivateFetcher {
+  /** The relays whose gateways must come from the signed directory, because the configuration may be outdated. */
+  readonly #failedRelayUrls = new Set<string>();
+
   constructor(private readonly options: PrivateFetcherOptions) {}
 
   /** @returns undefined if a concurrent lookup has overtaken the answer */
@@ -82,36 +87,46 @@ export class PrivateFetcher {
         searcher.recordIndirectFailure(gateway, classifyFailure(error));
         // The gateway may have left the directory.
         cache.removeEntry(entry.relayUrl);
+        this.#failedRelayUrls.add(entry.relayUrl);
       }
       throw error;
     }
   }
 
   async #findGateways(context: QueryContext, attempt: Attempt): Promise<RelayEntry> {
-    const { cache, getDirectory, refreshDirectory } = this.options;
+    const { cache, configuredGateways, getDirectory, refreshDirectory } = this.options;
     const { time, trustStore } = context;
-    const { node: relay, connection } = attempt;
+    const { node: relay } = attempt;
     if (relay.role === 'origin') {
       // The known mirrors have failed, and may all be gone.
       refreshDirectory(relay);
       throw new TransportError('unreachable', 'an origin node relays no private lookups');
     }
     const day = computeDay(time.estimateNow());
-    const cached = cache.findEntry(relay.url, day, trustStore.verifier.trustRoot.keyEpoch);
+    const { keyEpoch } = trustStore.verifier.trustRoot;
+    const cached = cache.findEntry(relay.url, day, keyEpoch);
     if (cached) return cached;
-    const query = createGatewayQuery(relay, getDirectory(), day);
+    const configured = this.#failedRelayUrls.has(relay.url) ? undefined : configuredGateways;
+    const entry =
+      findConfiguredGateways(relay, getDirectory(), configured, day, keyEpoch) ??
+      (await this.#readGateways(context, attempt, day));
+    cache.putEntry(entry);
+    return entry;
+  }
+
+  async #readGateways(context: QueryContext, attempt: Attempt, day: number): Promise<RelayEntry> {
+    const { node: relay, connection } = attempt;
+    const query = createGatewayQuery(relay, this.options.getDirectory(), day);
     const directoryContext: QueryContext = { ...context, query, tree: 'directory' };
     const parameters = { q: base64urlnopad.encode(query.toBytes()) };
     const sent = context.clock();
     const response = await connection.fetchResponse('/v1/directory', parameters, query.sizeCap);
     const verified = await verifyResponse(directoryContext, attempt, response, sent);
     // Entries rarely change, so a root that looks fresh does not wait for a time proof. The lookup's answer does.
-    if (time.estimateAgeMs(verified.answer.root.timestamp) > MAX_ROOT_AGE_MS) {
+    if (context.time.estimateAgeMs(verified.answer.root.timestamp) > MAX_ROOT_AGE_MS) {
       await acceptResponse(directoryContext, attempt, verified, 0n);
     }
-    const entry = selectGateways(relay, verified.answer, day);
-    cache.putEntry(entry);
-    return entry;
+    return selectGateways(relay, verified.answer, day);
   }
 
   async #fetchAnswer(

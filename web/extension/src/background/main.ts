@@ -30,7 +30,7 @@ import { extractHost } from '../site-resolution.js';
 import { AnswerCache } from './answer-cache.js';
 import { DiagnosticsLog } from './diagnostics-log.js';
 import { DomainVersions } from './domain-versions.js';
-import { loadEncapsulation } from './encapsulation-loader.js';
+import { loadEncapsulation, loadGateways } from './encapsulation-loader.js';
 import { openClockDocument, readExternalClocks } from './external-clocks.js';
 import { LookupRegistry } from './lookup-registry.js';
 import { createPrivateFetch, type HeaderListener } from './private-fetch.js';
@@ -98,7 +98,11 @@ async function openClient(): Promise<FinchpostClient> {
   const store = new WorkerStateStore(STATE_DATABASE_NAME);
   const originUrls = config.origins.map(({ url }) => url);
   mayHavePrivateClient = true;
-  const privateLookups = isPrivateMode().then((isPrivate) => (mayHavePrivateClient = isPrivate));
+  const privateLookups = isPrivateMode().then(async (isPrivate) => {
+    mayHavePrivateClient = isPrivate;
+    if (isPrivate) Object.assign(config, { gateways: await loadGateways() });
+    return isPrivate;
+  });
   const client = await FinchpostClient.openValidated(config, {
     store,
     sessionStore,

@@ -122,7 +122,14 @@ public final class FinchpostClient implements Closeable {
         searcher.setProber(maintenance::startProbe);
         privateFetcher = options.usesPrivateLookups
                 ? new PrivateFetcher(
-                        fetcher, trust, time, searcher, hints, directoryCache::getDirectory, maintenance::refreshIfDue)
+                        fetcher,
+                        trust,
+                        time,
+                        searcher,
+                        hints,
+                        options.network.config().gateways(),
+                        directoryCache::getDirectory,
+                        maintenance::refreshIfDue)
                 : null;
     }
 

@@ -216,7 +216,8 @@ public final class AdminCommand extends PrintingCommand {
                 .toList();
         ClientConfig config = overview.toClientConfig()
                 .withNodes(overview.origins(), mirrors)
-                .withShieldsOf(Lists.transform(overview.mirrors(), MirrorRecord::entry));
+                .withShieldsOf(Lists.transform(overview.mirrors(), MirrorRecord::entry))
+                .withGatewaysOf(Lists.transform(overview.mirrors(), MirrorRecord::entry));
         getOutput().println(Json.encodeIndented(format == ClientConfig.FORMAT_1 ? config.toFormat1() : config));
         Set<String> regions =
                 config.listMirrorsAndShields().stream().map(NodeAddress::region).collect(toCollection(TreeSet::new));

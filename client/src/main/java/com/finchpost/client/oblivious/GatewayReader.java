@@ -8,6 +8,7 @@ import com.finchpost.client.selection.SearchTask.Attempt;
 import com.finchpost.client.time.PendingAnswer;
 import com.finchpost.client.time.TimeSynchronizer;
 import com.finchpost.protocol.Limits;
+import com.finchpost.protocol.config.ConfiguredGateway;
 import com.finchpost.protocol.directory.DirectoryEntry;
 import com.finchpost.protocol.directory.NodeAddress;
 import com.finchpost.protocol.oblivious.GatewayRanking;
@@ -24,21 +25,42 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
-/** Reads the signed entries of a relay and its gateways from that relay. The client names them, so it cannot add any. */
+/** Finds a relay's gateways in the configuration, or in signed entries. The client names those, so the relay cannot add any. */
 final class GatewayReader {
     private GatewayReader() {}
+
+    /** Returns null if {@code configured} lacks the relay or a gateway for it. An operator in {@code directory} is newer. */
+    static @Nullable RelayEntry findConfiguredGateways(
+            NodeAddress relay,
+            NodeDirectory directory,
+            Map<String, ConfiguredGateway> configured,
+            long day,
+            long keyEpoch) {
+        ConfiguredGateway own = configured.get(relay.id());
+        if (own == null) {
+            return null;
+        }
+        Map<String, String> operatorsByUrl = directory.getOperatorsByUrl();
+        String operator = operatorsByUrl.getOrDefault(relay.url(), own.operator());
+        List<Gateway> gateways = new ArrayList<>();
+        for (NodeAddress mirror : rankKnownMirrors(relay, directory, day)) {
+            ConfiguredGateway gateway = configured.get(mirror.id());
+            if (gateway != null && !operator.equals(operatorsByUrl.getOrDefault(mirror.url(), gateway.operator()))) {
+                gateways.add(new Gateway(mirror, gateway.key()));
+            }
+        }
+        return gateways.isEmpty() ? null : createEntry(relay, operator, day, keyEpoch, gateways);
+    }
 
     static RelayEntry readGateways(Attempt attempt, NodeDirectory directory, TimeSynchronizer time, long day)
             throws AttemptException, InterruptedException {
         NodeAddress relay = attempt.getNode();
-        List<NodeAddress> active = directory.getMirrors().stream()
-                .filter(mirror -> !directory.getInactiveUrls().contains(mirror.url()))
-                .toList();
         PendingAnswer pending = time.fetchAnswer(
                 relay,
                 TreeId.DIRECTORY,
-                createQuery(relay, GatewayRanking.rankGateways(relay, active, day)),
+                createQuery(relay, rankKnownMirrors(relay, directory, day)),
                 attempt.getTimeout(),
                 attempt);
         VerifiedAnswer answer = pending.getAnswer();
@@ -52,6 +74,13 @@ final class GatewayReader {
                 .map(leaf -> DirectoryEntry.decode(leaf.value()))
                 .forEach(entry -> entriesById.put(entry.id(), entry));
         return selectGateways(relay, entriesById, day, answer.root().header().keyEpoch());
+    }
+
+    private static List<NodeAddress> rankKnownMirrors(NodeAddress relay, NodeDirectory directory, long day) {
+        List<NodeAddress> active = directory.getMirrors().stream()
+                .filter(mirror -> !directory.getInactiveUrls().contains(mirror.url()))
+                .toList();
+        return GatewayRanking.rankGateways(relay, active, day);
     }
 
     /** A client that knows few mirrors may have an old list, so it reads the directory's first page instead. */
@@ -86,9 +115,15 @@ final class GatewayReader {
         if (gateways.isEmpty()) {
             throw AttemptException.ofUnavailable("this relay has no online gateway of another operator");
         }
+        return createEntry(relay, own.operator(), day, keyEpoch, gateways);
+    }
+
+    /** Orders {@code gateways} at random, those of the relay's region first. */
+    private static RelayEntry createEntry(
+            NodeAddress relay, String operator, long day, long keyEpoch, List<Gateway> gateways) {
         Collections.shuffle(gateways);
         gateways.sort(
                 Comparator.comparing(gateway -> !gateway.address().region().equals(relay.region())));
-        return new RelayEntry(relay.url(), own.operator(), day, keyEpoch, List.copyOf(gateways));
+        return new RelayEntry(relay.url(), operator, day, keyEpoch, List.copyOf(gateways));
     }
 }

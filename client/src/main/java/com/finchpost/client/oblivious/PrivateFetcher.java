@@ -15,6 +15,7 @@ import com.finchpost.client.time.PendingAnswer;
 import com.finchpost.client.time.TimeSynchronizer;
 import com.finchpost.protocol.RejectionReason;
 import com.finchpost.protocol.VerificationException;
+import com.finchpost.protocol.config.ConfiguredGateway;
 import com.finchpost.protocol.directory.NodeAddress;
 import com.finchpost.protocol.oblivious.BinaryHttp;
 import com.finchpost.protocol.oblivious.GatewayKey;
@@ -27,6 +28,8 @@ import com.finchpost.transport.HttpResponse;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 
@@ -52,6 +55,10 @@ public final class PrivateFetcher {
     private final Supplier<NodeDirectory> directory;
     private final Consumer<NodeAddress> directoryRefresher;
     private final GatewayCache cache;
+    private final Map<String, ConfiguredGateway> configuredGateways;
+
+    /** The relays whose gateways must come from the signed directory, because the configuration may be outdated. */
+    private final Set<String> failedRelayUrls = ConcurrentHashMap.newKeySet();
 
     /** {@code directoryRefresher} starts a refresh from the given node if one is due. */
     public PrivateFetcher(
@@ -60,12 +67,14 @@ public final class PrivateFetcher {
             TimeSynchronizer time,
             Searcher searcher,
             HintStore hints,
+            Map<String, ConfiguredGateway> configuredGateways,
             Supplier<NodeDirectory> directory,
             Consumer<NodeAddress> directoryRefresher) {
         this.fetcher = fetcher;
         this.trust = trust;
         this.time = time;
         this.searcher = searcher;
+        this.configuredGateways = configuredGateways;
         this.directory = directory;
         this.directoryRefresher = directoryRefresher;
         cache = new GatewayCache(hints);
@@ -96,6 +105,7 @@ public final class PrivateFetcher {
                 searcher.recordIndirectFailure(gateway.address(), e.getFailure());
                 // The gateway may have left the directory.
                 cache.removeEntry(relay);
+                failedRelayUrls.add(relay.url());
             }
             throw e;
         }
@@ -110,12 +120,18 @@ public final class PrivateFetcher {
             throw AttemptException.ofUnavailable("an origin node relays no private lookups");
         }
         long day = GatewayRanking.computeDay(time.estimateNowMillis());
-        RelayEntry entry =
-                cache.findEntry(relay, day, trust.getSnapshot().getKeyEpoch()).orElse(null);
+        long keyEpoch = trust.getSnapshot().getKeyEpoch();
+        RelayEntry entry = cache.findEntry(relay, day, keyEpoch).orElse(null);
+        if (entry != null) {
+            return entry;
+        }
+        if (!failedRelayUrls.contains(relay.url())) {
+            entry = GatewayReader.findConfiguredGateways(relay, nodes, configuredGateways, day, keyEpoch);
+        }
         if (entry == null) {
             entry = GatewayReader.readGateways(attempt, nodes, time, day);
-            cache.putEntry(entry);
         }
+        cache.putEntry(entry);
         return entry;
     }
 

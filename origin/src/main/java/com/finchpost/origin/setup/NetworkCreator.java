@@ -171,6 +171,7 @@ public final class NetworkCreator {
                                 spec.caCertificate(),
                                 spec.allowPrivateAddresses())
                         .withShieldsOf(initialState.listMirrorEntries())
+                        .withGatewaysOf(initialState.listMirrorEntries())
                         .withRegions(initialState.regions()));
         JsonFiles.writePrivateFile(
                 files.getAdminConfigFile(),

@@ -12,6 +12,7 @@ import com.finchpost.protocol.directory.DirectoryEntry;
 import com.finchpost.protocol.directory.NodeAddress;
 import com.finchpost.protocol.trust.TrustRoot;
 import com.google.common.collect.ImmutableSortedMap;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -29,7 +30,8 @@ public record ClientConfig(
         @JsonInclude(NON_EMPTY) @Nullable Map<String, Coordinates> regions,
         @Nullable String region,
         @Nullable String caCertificate,
-        @Nullable Boolean allowPrivateAddresses) {
+        @Nullable Boolean allowPrivateAddresses,
+        @JsonInclude(NON_EMPTY) @Nullable Map<String, ConfiguredGateway> gateways) {
     public static final int FORMAT = 2;
 
     /** The format without {@code shields} and {@code regions}. Release 0.6.0 reads no other. */
@@ -47,6 +49,9 @@ public record ClientConfig(
                 "format is %s, but shields and regions need format %s",
                 format,
                 FORMAT);
+        checkArgument(
+                format == FORMAT || gateways == null, "format is %s, but gateways need format %s", format, FORMAT);
+        gateways = gateways == null || gateways.isEmpty() ? null : ImmutableSortedMap.copyOf(gateways);
         origins = List.copyOf(origins);
         mirrors = List.copyOf(mirrors);
         shields = shields == null || shields.isEmpty() ? null : List.copyOf(shields);
@@ -78,7 +83,8 @@ public record ClientConfig(
                 null,
                 null,
                 caCertificate,
-                allowPrivateAddresses);
+                allowPrivateAddresses,
+                null);
     }
 
     /** Throws {@link IllegalArgumentException} if the trust root is invalid or does not name {@code verifierKey}. */
@@ -108,6 +114,37 @@ public record ClientConfig(
     @Override
     public Map<String, Coordinates> regions() {
         return requireNonNullElse(regions, Map.of());
+    }
+
+    /** Returns the gateways by mirror id, which spare a new client a round trip before its first private lookup. */
+    @Override
+    public Map<String, ConfiguredGateway> gateways() {
+        return requireNonNullElse(gateways, Map.of());
+    }
+
+    /** Returns a configuration with the gateways of those {@code entries} that it lists. Without any, the format stays. */
+    public ClientConfig withGatewaysOf(List<DirectoryEntry> entries) {
+        Set<String> urls = collectUrls(mirrors);
+        Map<String, ConfiguredGateway> listed = new HashMap<>();
+        for (DirectoryEntry entry : entries) {
+            if (entry.gatewayKey() != null && urls.contains(entry.url())) {
+                listed.put(entry.id(), new ConfiguredGateway(entry.operator(), entry.gatewayKey()));
+            }
+        }
+        return listed.isEmpty()
+                ? this
+                : new ClientConfig(
+                        FORMAT,
+                        trustRoot,
+                        verifierKey,
+                        origins,
+                        mirrors,
+                        shields,
+                        regions,
+                        region,
+                        caCertificate,
+                        allowPrivateAddresses,
+                        listed);
     }
 
     public List<NodeAddress> listMirrorsAndShields() {
@@ -168,7 +205,8 @@ public record ClientConfig(
                 newRegions,
                 newRegion,
                 caCertificate,
-                allowPrivateAddresses);
+                allowPrivateAddresses,
+                newFormat == FORMAT_1 ? null : gateways);
     }
 
     private static Set<String> collectUrls(List<NodeAddress> nodes) {

@@ -32,6 +32,7 @@ class RegionPriorTest {
                 vectors.regions(),
                 null,
                 null,
+                null,
                 null);
 
         assertThat(vectors.priorsByTimeZone().properties())

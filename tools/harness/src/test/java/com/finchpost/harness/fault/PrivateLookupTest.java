@@ -28,8 +28,10 @@ import com.finchpost.protocol.codec.Hash;
 import com.finchpost.protocol.company.CompanyId;
 import com.finchpost.protocol.company.CompanyKeys;
 import com.finchpost.protocol.config.ClientConfig;
+import com.finchpost.protocol.directory.DirectoryEntry;
 import com.finchpost.protocol.directory.NodeAddress;
 import com.finchpost.protocol.index.ReviewFilter;
+import com.finchpost.protocol.note.SigningKey;
 import com.finchpost.protocol.oblivious.GatewaySecret;
 import com.finchpost.protocol.oblivious.ObliviousExchange;
 import com.finchpost.protocol.oblivious.PrivateLookup;
@@ -291,6 +293,33 @@ class PrivateLookupTest {
                 createBuilder(config.withNodes(config.origins(), List.of())).build()) {
             assertReviews(client.lookupCompany(DATASET.getCompany(0), 20).join(), 0);
         }
+    }
+
+    @Test
+    void outdatedKeysOfTheConfigurationGiveWayToTheSignedDirectory() throws IOException {
+        String otherKey =
+                GatewaySecret.derive(SigningKey.generate("other")).getKey().toString();
+        ClientConfig config = cluster.getClientConfig();
+        List<DirectoryEntry> outdated = config.mirrors().stream()
+                .map(mirror -> new DirectoryEntry(
+                                mirror.id(),
+                                mirror.region(),
+                                mirror.url(),
+                                1,
+                                DirectoryEntry.Status.ONLINE,
+                                "",
+                                mirror.id(),
+                                1,
+                                List.of())
+                        .withGatewayKey(otherKey))
+                .toList();
+        try (FinchpostClient client =
+                createBuilder(config.withGatewaysOf(outdated)).build()) {
+            assertReviews(client.lookupCompany(DATASET.getCompany(0), 20).join(), 0);
+        }
+
+        assertThat(config.gateways()).hasSize(4);
+        assertThat(failures).anyMatch(failure -> failure.getMessage().startsWith("HTTP 424"));
     }
 
     /** Nothing that the relay has received, from the client or from the gateway, names the company. */
