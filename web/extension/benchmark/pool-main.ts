@@ -2,6 +2,7 @@
  * Drives the browsers of `BrowserPool.java`, which owns the traffic and checks the answers. The first
  * line of input is the setup, and each further one is a request that gets one line of output.
  */
+import { createWriteStream } from 'node:fs';
 import { readFile } from 'node:fs/promises';
 import { availableParallelism } from 'node:os';
 import { join } from 'node:path';
@@ -10,6 +11,7 @@ import { parseArgs } from 'node:util';
 import { type ClientConfig, getErrorMessage } from '@finchpost/client';
 import { Semaphore } from '../../client/src/selection/semaphore.js';
 import { createNameArgument, startDnsServer } from './dns-server.js';
+import { TRACE_PRELUDES } from './lookup-trace.js';
 import { type Device, PooledBrowser } from './pooled-browser.js';
 import { buildRelease, getHost, listTrustArguments } from './release-build.js';
 
@@ -28,6 +30,7 @@ type Request = { readonly id: number; readonly browser_index: number } & (
 const { values } = parseArgs({
   options: {
     checkout: { type: 'string', default: '..' },
+    trace: { type: 'string' },
     'chromium-option': { type: 'string', multiple: true, default: [] },
   },
 });
@@ -35,7 +38,8 @@ const lines = createInterface({ input: process.stdin })[Symbol.asyncIterator]();
 const setup = JSON.parse((await lines.next()).value as string) as Setup;
 const configText = await readFile(join(setup.cluster_directory, 'client.json'), 'utf8');
 const config = JSON.parse(configText) as ClientConfig;
-const extensionDirectory = await buildRelease(values.checkout, config);
+const traceFile = values.trace ? createWriteStream(values.trace, { flags: 'a' }) : undefined;
+const extensionDirectory = await buildRelease(values.checkout, config, traceFile && TRACE_PRELUDES);
 const hosts = [...config.origins, ...config.mirrors].map(getHost);
 const chromiumArguments = [
   `--load-extension=${extensionDirectory}`,
@@ -53,10 +57,23 @@ const browsers = setup.devices.map((device) =>
 async function handleRequest(request: Request): Promise<object | undefined> {
   const browser = await (browsers[request.browser_index] as Promise<PooledBrowser>);
   if (request.type === 'reset') return browser.resetState().then(() => undefined);
-  const [answer, duration_ms] = await browser.lookupHost(request.host, request.is_cold);
+  const receivedMs = performance.timeOrigin + performance.now();
+  const { answer, isNew, sentMs, durationMs } = await browser.lookupHost(
+    request.host,
+    request.is_cold,
+  );
+  if (traceFile) {
+    const line = {
+      ...request,
+      is_new: isNew,
+      times: [receivedMs, sentMs, sentMs + durationMs, performance.timeOrigin + performance.now()],
+      events: 'events' in answer ? answer.events : [],
+    };
+    traceFile.write(`${JSON.stringify(line)}\n`);
+  }
   if (answer.kind !== 'verified') throw new Error(`the lookup failed with cause ${answer.cause}`);
   const { version, signedAt, score, reviews } = answer;
-  return { version: Number(version), signed_at: signedAt, score, reviews, duration_ms };
+  return { version: Number(version), signed_at: signedAt, score, reviews, duration_ms: durationMs };
 }
 
 for await (const line of lines) {
@@ -69,4 +86,5 @@ for await (const line of lines) {
     .then((outcome) => console.log(JSON.stringify({ id: request.id, ...outcome })));
 }
 await Promise.allSettled(browsers.map(async (browser) => (await browser).close()));
+traceFile?.end();
 for (const server of dnsServers) server.close();

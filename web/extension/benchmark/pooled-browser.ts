@@ -17,6 +17,15 @@ export interface Device {
   readonly time_zone: string;
 }
 
+export interface TimedAnswer {
+  readonly answer: SiteAnswer | SiteFailure;
+  /** Whether it was the first lookup since a reset. */
+  readonly isNew: boolean;
+  /** When the page sent its message, since 1970. */
+  readonly sentMs: number;
+  readonly durationMs: number;
+}
+
 /** A Chromium whose user has agreed to automatic lookups. A page of the extension sends them. */
 export class PooledBrowser {
   #keepAliveTimer: NodeJS.Timeout | undefined;
@@ -54,14 +63,15 @@ export class PooledBrowser {
     return new PooledBrowser(browser, tab, findRegionPrior(config, device.time_zone));
   }
 
-  /** Returns the answer, and the time that the page waited for it. */
-  lookupHost(host: string, isCold: boolean): Promise<[SiteAnswer | SiteFailure, number]> {
+  lookupHost(host: string, isCold: boolean): Promise<TimedAnswer> {
+    const isNew = this.#keepAliveTimer !== undefined;
     clearInterval(this.#keepAliveTimer);
+    this.#keepAliveTimer = undefined;
     return this.tab.evaluate(`(async () => {
       ${isCold ? DISCONNECT_SCRIPT : ''}
       const startMs = performance.now();
       const answer = await chrome.runtime.sendMessage(${JSON.stringify({ type: 'lookup', host })});
-      return [answer, performance.now() - startMs];
+      return { answer, isNew: ${isNew}, sentMs: performance.timeOrigin + startMs, durationMs: performance.now() - startMs };
     })()`);
   }
 

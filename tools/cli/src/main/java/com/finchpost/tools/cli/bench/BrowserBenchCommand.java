@@ -89,6 +89,12 @@ public final class BrowserBenchCommand implements WideAreaBenchCommand {
     @Option(names = "--chromium-option", paramLabel = "OPTION", description = "Extra option for Chromium.")
     private List<String> chromiumOptions = new ArrayList<>();
 
+    @Option(
+            names = "--trace",
+            paramLabel = "FILE",
+            description = "Append the timed steps of each lookup on the fleet, as JSON lines. It adds to the waits.")
+    private @Nullable Path traceFile;
+
     @Override
     public int runBenchmark() throws Exception {
         checkOptions();
@@ -96,8 +102,11 @@ public final class BrowserBenchCommand implements WideAreaBenchCommand {
         List<BrowserScenario> fleetScenarios = Stream.of(BrowserScenario.values())
                 .filter(scenario -> scenarios.contains(scenario.getName()))
                 .toList();
-        var settings =
-                new BrowserBenchmark.Settings(buildCommand("benchmark:pool"), browserCount, lookupCount, accessMillis);
+        List<String> driverCommand = buildCommand("benchmark:pool");
+        if (traceFile != null) {
+            driverCommand.add("--trace=" + traceFile.toAbsolutePath());
+        }
+        var settings = new BrowserBenchmark.Settings(driverCommand, browserCount, lookupCount, accessMillis);
         BenchmarkResult result = fleetScenarios.isEmpty()
                 ? new BenchmarkResult(new Figures(), List.of(), 0)
                 : new BrowserBenchmark(options.createSettingsAtReferenceRatios(), settings, options::printProgress)
