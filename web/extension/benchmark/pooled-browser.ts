@@ -7,8 +7,9 @@ import { DevToolsBrowser, type Tab } from './devtools-browser.js';
 
 /** Below the 30 s after which Chromium stops an idle worker. */
 const KEEP_ALIVE_INTERVAL_MS = 15_000;
-const DISCONNECT_SCRIPT =
-  'chrome.benchmarking.closeConnections(); chrome.benchmarking.clearHostResolverCache();';
+/** Each call blocks the page for about 2 ms, which counts as the wait of a cold lookup. */
+const DISCONNECT_SCRIPT = 'chrome.benchmarking.closeConnections();';
+const CLEAR_NAMES_SCRIPT = 'chrome.benchmarking.clearHostResolverCache();';
 /** Opens the worker's client, as a navigation does. It sends no request. */
 const START_WORKER_SCRIPT = `chrome.runtime.sendMessage({ type: 'diagnostics' })`;
 
@@ -34,6 +35,7 @@ export class PooledBrowser {
     private readonly browser: DevToolsBrowser,
     private readonly tab: Tab,
     private readonly regionPrior: string | undefined,
+    private readonly disconnectScript: string,
   ) {}
 
   /** The browser has state until the first call of `resetState`. */
@@ -60,7 +62,13 @@ export class PooledBrowser {
     for (const { targetId } of initialTabs) await browser.send('Target.closeTarget', { targetId });
     await tab.evaluate(`chrome.storage.local.set({ 'lookup-mode': 'automatic' })`);
     await waitUntil(() => tab.evaluate('chrome.offscreen.hasDocument()'));
-    return new PooledBrowser(browser, tab, findRegionPrior(config, device.time_zone));
+    const usesNames = chromiumArguments.some((text) => text.startsWith('--host-resolver-rules='));
+    return new PooledBrowser(
+      browser,
+      tab,
+      findRegionPrior(config, device.time_zone),
+      DISCONNECT_SCRIPT + (usesNames ? CLEAR_NAMES_SCRIPT : ''),
+    );
   }
 
   lookupHost(host: string, isCold: boolean): Promise<TimedAnswer> {
@@ -68,7 +76,7 @@ export class PooledBrowser {
     clearInterval(this.#keepAliveTimer);
     this.#keepAliveTimer = undefined;
     return this.tab.evaluate(`(async () => {
-      ${isCold ? DISCONNECT_SCRIPT : ''}
+      ${isCold ? this.disconnectScript : ''}
       const startMs = performance.now();
       const answer = await chrome.runtime.sendMessage(${JSON.stringify({ type: 'lookup', host })});
       return { answer, isNew: ${isNew}, sentMs: performance.timeOrigin + startMs, durationMs: performance.now() - startMs };
@@ -87,7 +95,7 @@ export class PooledBrowser {
       await chrome.storage.session.clear();
       for (const { name } of await indexedDB.databases())
         await new Promise((onsuccess, onerror) => Object.assign(indexedDB.deleteDatabase(name), { onsuccess, onerror }));
-      ${DISCONNECT_SCRIPT}
+      ${this.disconnectScript}
       await chrome.offscreen.createDocument({ url: 'clock.html', reasons: ['WORKERS'], justification: 'As at consent' });
       const { status, lastError } = await ${START_WORKER_SCRIPT};
       if (!status || status.floorVersion || status.region !== ${JSON.stringify(this.regionPrior)})

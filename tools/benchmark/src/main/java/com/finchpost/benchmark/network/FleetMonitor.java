@@ -17,6 +17,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.TreeMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executors;
@@ -26,7 +27,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 
-/** Measures the nodes' side of a run: mirror CPU time and local answers, origin sync egress, and when each version becomes readable. */
+/** Measures the nodes' side of a run: mirror CPU time and local answers, the origin's requests and sync egress, and when each version becomes readable. */
 final class FleetMonitor implements AutoCloseable {
     /** Visibility is overestimated by up to the poll interval. */
     private static final long MIN_POLL_INTERVAL_MILLIS = 250;
@@ -45,9 +46,11 @@ final class FleetMonitor implements AutoCloseable {
             double originFeedBytes,
             double streamBytes,
             double mirrorLookups,
-            double localLookups) {}
+            double localLookups,
+            Map<String, Double> originRequestsByClass) {}
 
     private final LocalCluster cluster;
+    private final int durationSeconds;
     private final ScheduledExecutorService scheduler = Executors.newScheduledThreadPool(2);
 
     /** For each honest mirror, when it first served each version, in milliseconds since 1970. */
@@ -58,6 +61,7 @@ final class FleetMonitor implements AutoCloseable {
 
     FleetMonitor(LocalCluster cluster, LoadSchedule schedule) {
         this.cluster = cluster;
+        durationSeconds = schedule.durationSeconds();
         firstServedAt = cluster.getMirrors().stream()
                 .filter(mirror -> mirror.behavior() == Behavior.HONEST)
                 .collect(Collectors.toMap(Function.identity(), _ -> new ConcurrentSkipListMap<>()));
@@ -89,6 +93,10 @@ final class FleetMonitor implements AutoCloseable {
                         "local_ratio",
                         (end.localLookups() - start.localLookups()) / (end.mirrorLookups() - start.mirrorLookups()))
                 .putRounded("visibility_p99_s", computeVisibilitySeconds(report));
+        end.originRequestsByClass()
+                .forEach((trafficClass, count) -> figures.putRounded(
+                        "origin_" + trafficClass + "_requests_per_s",
+                        (count - start.originRequestsByClass().getOrDefault(trafficClass, 0.0)) / durationSeconds));
     }
 
     @Override
@@ -137,7 +145,10 @@ final class FleetMonitor implements AutoCloseable {
                 sumSeries(origins, FeedServer.SENT_BYTES_METRIC),
                 sumSeries(origins, FeedServer.STREAM_BYTES_METRIC) / origins.size(),
                 sumSeries(mirrors, "finchpost_lookups_total"),
-                sumSeries(mirrors, "finchpost_lookups_total{source=\"local\""));
+                sumSeries(mirrors, "finchpost_lookups_total{source=\"local\""),
+                origins.stream()
+                        .flatMap(node -> node.groupByLabel("finchpost_http_requests_total").entrySet().stream())
+                        .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue, Double::sum, TreeMap::new)));
     }
 
     private List<MetricSamples> fetchMetrics(Collection<ClusterNode> nodes) {
