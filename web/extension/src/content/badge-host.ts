@@ -18,20 +18,44 @@ export function removeOrphanedHosts(): void {
   for (const host of document.querySelectorAll(`[${HOST_ATTRIBUTE}]`)) host.remove();
 }
 
-/**
- * Adds the host to the page until `signal` aborts, and returns the parent for the badge's overlay.
- * Calls `onDetach` after the page has removed or moved the host.
- *
- * In Chromium a closed shadow root keeps the page out. Firefox hands nodes of a closed shadow root
- * to the page through the selection and mouse events, so there the root holds only a frame.
- */
-export async function attachHost(signal: AbortSignal, onDetach: () => void): Promise<ParentNode> {
-  signal.throwIfAborted();
+/** Returns the shadow root of a host that is not in the page yet. */
+export function createHostRoot(): ShadowRoot {
   setElementDocument(document);
   // The `:host` rule overrides `hidden`, which thus applies only to a clone that the page makes.
   const host = createElement(HOST_TAG, { [HOST_ATTRIBUTE]: '', hidden: '', role: 'none' });
   const root = host.attachShadow({ mode: 'closed' });
   adoptStyles(root);
+  return root;
+}
+
+/**
+ * Lays out `popover` once while the page has no `body`, and so nothing else to lay out or to hydrate. That
+ * loads the fonts and the browser's style sheets, which would otherwise delay the badge after parsing.
+ */
+export function layOutBeforeBody(root: ShadowRoot, popover: HTMLElement): void {
+  if (document.readyState !== 'loading' || (document.body as HTMLElement | null)) return;
+  root.append(popover);
+  document.documentElement.append(root.host);
+  popover.showPopover();
+  popover.getBoundingClientRect();
+  root.host.remove();
+  popover.remove();
+}
+
+/**
+ * Adds the host of `root` to the page until `signal` aborts, and returns the parent for the badge's overlay.
+ * Calls `onDetach` after the page has removed or moved the host.
+ *
+ * In Chromium a closed shadow root keeps the page out. Firefox hands nodes of a closed shadow root
+ * to the page through the selection and mouse events, so there the root holds only a frame.
+ */
+export async function attachHost(
+  root: ShadowRoot,
+  signal: AbortSignal,
+  onDetach: () => void,
+): Promise<ParentNode> {
+  signal.throwIfAborted();
+  const { host } = root;
   // Hydration ignores an extra element only at the end of `body`. A frameset has no `body`.
   (document.querySelector(':root > body') ?? document.documentElement).append(host);
   signal.addEventListener('abort', () => host.remove());

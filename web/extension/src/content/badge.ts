@@ -26,7 +26,7 @@ import { formatHost } from '../ui/host-format.js';
 import { formatCompactCount, formatDecimal, getMessage, loadMessages } from '../ui/localization.js';
 import { parseScore } from '../ui/record-format.js';
 import { ReviewPanel } from '../ui/review-panel.js';
-import { attachHost } from './badge-host.js';
+import { attachHost, createHostRoot, layOutBeforeBody } from './badge-host.js';
 import {
   cancelInheritedZoom,
   enableDragging,
@@ -94,9 +94,16 @@ export class Badge {
   }
 
   async #attachOverlay(signal: AbortSignal): Promise<void> {
+    const root = createHostRoot();
+    const createOverlay = () => new BadgeOverlay(this.host, this.#controller, this.corner, root);
+    // It follows the lookup while the page is parsed. Firefox's needs the document of its frame.
+    if (TARGET_BROWSER === 'chromium' && document.readyState === 'loading') {
+      this.#overlay = createOverlay();
+      this.#controller.updateView();
+    }
     // The lookup runs meanwhile. The parser would add the page's remaining elements after the host.
     await waitForParsedBody();
-    const parent = await attachHost(signal, () => this.#replaceOverlay());
+    const parent = await attachHost(root, signal, () => this.#replaceOverlay());
     signal.throwIfAborted();
     this.#controller.addVisibilityListener();
     // Without the Navigation API, the controller's next tick notices another seller's page.
@@ -112,7 +119,7 @@ export class Badge {
       });
       this.#controller.recordUnobservedPeriod();
     }
-    this.#overlay = new BadgeOverlay(this.host, this.#controller, this.corner);
+    this.#overlay ??= createOverlay();
     this.#overlay.showInParent(parent, signal);
     this.#controller.updateView();
   }
@@ -135,6 +142,7 @@ class BadgeOverlay {
     private readonly host: string,
     private readonly controller: AnswerController,
     private corner: BadgeCorner,
+    private readonly root: ShadowRoot,
   ) {
     this.#button = createButton(
       { class: 'badge', 'aria-haspopup': 'dialog', 'aria-expanded': 'false' },
@@ -166,7 +174,8 @@ class BadgeOverlay {
 
   moveToCorner(corner: BadgeCorner): void {
     this.corner = corner;
-    placeOverlay(this.#overlay, corner);
+    this.#overlay.dataset.corner = corner;
+    if (this.#overlay.isConnected) placeOverlay(this.#overlay, corner);
   }
 
   showInParent(parent: ParentNode, signal: AbortSignal): void {
@@ -286,6 +295,7 @@ class BadgeOverlay {
         createElement('span', { class: 'badge-status' }, ...createStatus(state)),
       ),
     );
+    if (!this.#overlay.isConnected) layOutBeforeBody(this.root, this.#overlay);
   }
 }
 
