@@ -40,8 +40,9 @@ def measure_phases(lookup, events):
     first_request = list_times("request", lambda detail: prefix in detail)
     timing = next((d for time, kind, d in reversed(events) if kind == "timing" and d["url"] == url and time < body), None)
     fetch = list_times("fetch", url.__eq__, end=body)[-1]
-    if not timing or not timing["requestStart"]:
-        return None
+    has_timing = timing and timing["requestStart"]  # It arrives with the next response, and a reset loses it.
+    if not has_timing:
+        timing = collections.defaultdict(int)
     is_new_connection = timing["connectEnd"] > timing["connectStart"]
     handshake = [timing[mark] for mark in ("domainLookupStart", "connectStart", "secureConnectionStart", "connectEnd")]
     signature = (list_times("verified", lambda subject: "time" not in subject and "deleg" not in subject, body, reply) or [body])[0]
@@ -64,7 +65,8 @@ def measure_phases(lookup, events):
     for name, mark in zip(PHASES, marks[1:]):
         phases[name] = max(0, mark - previous)
         previous = max(previous, mark)
-    return phases
+    omitted = () if has_timing else PHASES[PHASES.index("to_socket") : PHASES.index("to_worker")]
+    return {name: duration for name, duration in phases.items() if name not in omitted}
 
 
 def print_summary(lookups, slow_count):

@@ -22,16 +22,16 @@ export const TRACE_PRELUDES: Readonly<Record<string, string>> = {
       addEvent('fetch', shortenUrl(url));
       return call().then((response) => (addEvent('head', shortenUrl(url)), response));
     });
-    wrapMethod(MessagePort.prototype, 'postMessage', (call, data) => {
-      // The port of a cancelled request is closed.
-      if (data.type !== 'end' && !data.isLast) return call();
-      data.events = events.splice(0);
-      for (const entry of performance.getEntriesByType('resource')) {
+    new PerformanceObserver((list) => {
+      for (const entry of list.getEntries()) {
         const marks = ['domainLookupStart', 'connectStart', 'secureConnectionStart', 'connectEnd', 'requestStart', 'responseStart', 'responseEnd'];
         const times = Object.fromEntries(marks.map((mark) => [mark, entry[mark] && performance.timeOrigin + entry[mark]]));
-        data.events.push([performance.timeOrigin + entry.startTime, 'timing', { url: shortenUrl(entry.name), ...times }]);
+        events.push([performance.timeOrigin + entry.startTime, 'timing', { url: shortenUrl(entry.name), ...times }]);
       }
-      performance.clearResourceTimings();
+    }).observe({ type: 'resource' });
+    wrapMethod(MessagePort.prototype, 'postMessage', (call, data) => {
+      // The port of a cancelled request is closed.
+      if (data.type === 'end' || data.isLast) data.events = events.splice(0);
       call();
     });
   }`,
