@@ -10,6 +10,7 @@ import {
 } from '../src/index.js';
 import { parseSignedRoot } from '../src/protocol/signed-root.js';
 import { decodeTrustChain, parseTrustRoot } from '../src/protocol/trust-root.js';
+import { warmUpVerifier } from '../src/protocol/warm-up.js';
 import { decompressFrame, loadZstdDecoder } from '../src/protocol/zstd.js';
 import { encodeVarint, hashParts, joinParts, ReferenceTree } from './support/reference-tree.js';
 import {
@@ -253,6 +254,8 @@ describe('a zstd frame', async () => {
       assert.throws(() => decompressFrame(frame, 100), matchRejection('malformed')));
   }
 });
+
+it('the sample answer of the warm-up verifies', () => assert.doesNotReject(warmUpVerifier));
 
 it('a time proof holds for its own nonce only', async () => {
   const nonce = hashParts(1);
