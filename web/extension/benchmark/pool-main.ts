@@ -48,7 +48,9 @@ const chromiumArguments = [
   ...(setup.uses_names ? [createNameArgument(hosts)] : []),
   ...values['chromium-option'],
 ];
-const dnsServers = await Promise.all(setup.resolver_hosts.map(startDnsServer));
+const dnsServers = setup.uses_names
+  ? await Promise.all(setup.resolver_hosts.map(startDnsServer))
+  : [];
 const launchPermits = new Semaphore(Math.ceil(availableParallelism() / 2));
 const browsers = setup.devices.map((device) =>
   launchPermits.runTask(() => PooledBrowser.launch(device, config, chromiumArguments)),

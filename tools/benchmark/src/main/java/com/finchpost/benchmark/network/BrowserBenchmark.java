@@ -1,5 +1,7 @@
 package com.finchpost.benchmark.network;
 
+import static java.util.Objects.requireNonNull;
+
 import com.finchpost.harness.load.ClientClass;
 import com.finchpost.harness.load.Figures;
 import com.finchpost.harness.load.IntervalStatistics;
@@ -10,9 +12,11 @@ import com.finchpost.harness.load.LoadSchedule;
 import com.finchpost.harness.load.ReadLoad;
 import com.finchpost.harness.load.ReadTraffic;
 import com.finchpost.harness.load.WriteLoad;
+import com.google.common.collect.EnumMultiset;
+import com.google.common.collect.Multiset;
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.Collection;
+import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.ExecutionException;
@@ -36,17 +40,24 @@ public final class BrowserBenchmark {
      * The browsers of a measurement.
      *
      * @param driverCommand starts the driver of {@link BrowserPool}
+     * @param baselineCommand the same for {@link BrowserScenario#BASELINE}
      * @param browserCount the browsers in use, and also their lookups per second
      * @param lookupCount the lookups per scenario
      * @param accessMillis the delay of {@link BrowserScenario#SLOW_LINK}
      */
-    public record Settings(List<String> driverCommand, int browserCount, int lookupCount, int accessMillis) {}
+    public record Settings(
+            List<String> driverCommand,
+            List<String> baselineCommand,
+            int browserCount,
+            int lookupCount,
+            int accessMillis) {}
 
     private final FleetSettings fleetSettings;
     private final Settings settings;
     private final Consumer<String> progress;
     private final Figures figures = new Figures();
     private final List<Figures> timeline = new ArrayList<>();
+    private final Multiset<BrowserScenario> runCounts = EnumMultiset.create(BrowserScenario.class);
     private long wrongAnswerCount;
 
     public BrowserBenchmark(FleetSettings fleetSettings, Settings settings, Consumer<String> progress) {
@@ -55,24 +66,29 @@ public final class BrowserBenchmark {
         this.progress = progress;
     }
 
-    /** The result's figures omit {@code wrong_answers}. */
-    public BenchmarkResult run(Collection<BrowserScenario> scenarios)
+    /** Runs {@code scenarios} in order, but those with DNS last. The result's figures omit {@code wrong_answers}. */
+    public BenchmarkResult run(List<BrowserScenario> scenarios)
             throws IOException, InterruptedException, ExecutionException {
         progress.accept("Starting " + fleetSettings.mirrorCount() + " mirrors: 20% offline, 10% of the rest faulty");
-        int poolSize =
-                settings.browserCount() + Math.max(MIN_SPARE_COUNT, settings.browserCount() / BROWSERS_PER_SPARE);
         try (Fleet fleet = Fleet.start(fleetSettings.createClusterSpec().referenceFaults())) {
-            for (boolean usesNames : List.of(false, true)) {
-                List<BrowserScenario> group = scenarios.stream()
-                        .filter(scenario -> (scenario == BrowserScenario.DNS) == usesNames)
-                        .toList();
-                if (group.isEmpty()) {
-                    continue;
+            List<BrowserScenario> addressScenarios = scenarios.stream()
+                    .filter(scenario -> scenario != BrowserScenario.DNS)
+                    .toList();
+            boolean hasBaseline = scenarios.contains(BrowserScenario.BASELINE);
+            boolean hasOthers = addressScenarios.stream().anyMatch(scenario -> scenario != BrowserScenario.BASELINE);
+            try (var pool = hasOthers ? startPool(fleet, settings.driverCommand(), false) : null;
+                    var baselinePool = hasBaseline ? startPool(fleet, settings.baselineCommand(), false) : null) {
+                for (BrowserScenario scenario : addressScenarios) {
+                    measureScenario(
+                            fleet,
+                            requireNonNull(scenario == BrowserScenario.BASELINE ? baselinePool : pool),
+                            scenario);
                 }
-                progress.accept("Starting " + poolSize + " browsers");
-                try (var pool = BrowserPool.start(fleet, settings.driverCommand(), poolSize, usesNames)) {
-                    for (BrowserScenario scenario : group) {
-                        measureScenario(fleet, pool, scenario);
+            }
+            if (scenarios.contains(BrowserScenario.DNS)) {
+                try (var pool = startPool(fleet, settings.driverCommand(), true)) {
+                    for (int count = Collections.frequency(scenarios, BrowserScenario.DNS); count > 0; count--) {
+                        measureScenario(fleet, pool, BrowserScenario.DNS);
                     }
                 }
             }
@@ -81,6 +97,14 @@ public final class BrowserBenchmark {
                 .putCount("mirrors", fleetSettings.mirrorCount())
                 .putCount("seed", fleetSettings.dataset().seed());
         return new BenchmarkResult(figures, timeline, wrongAnswerCount);
+    }
+
+    private BrowserPool startPool(Fleet fleet, List<String> command, boolean usesNames)
+            throws IOException, InterruptedException {
+        int poolSize =
+                settings.browserCount() + Math.max(MIN_SPARE_COUNT, settings.browserCount() / BROWSERS_PER_SPARE);
+        progress.accept("Starting " + poolSize + " browsers");
+        return BrowserPool.start(fleet, command, poolSize, usesNames);
     }
 
     /** Each scenario has a new population. Only the first warm-up must also wait for the JIT compiler. */
@@ -100,7 +124,8 @@ public final class BrowserBenchmark {
         LoadReport model = modelLoad.get();
         LoadReport browsers = fleet.checkReads(reads);
 
-        String prefix = scenario.getFigurePrefix();
+        int runNumber = runCounts.add(scenario, 1) + 1;
+        String prefix = (runNumber == 1 ? "" : "run" + runNumber + "_") + scenario.getFigurePrefix();
         IntervalStatistics total = browsers.getTotal();
         figures.putCount(prefix + "lookups", total.countLookups(ClientClass.values()))
                 .putCount(prefix + "failed_lookups", total.getCount(LoadCounter.FAILED_LOOKUPS))

@@ -7,6 +7,9 @@ import java.util.Locale;
 public enum BrowserScenario {
     REFERENCE,
 
+    /** The reference network, for the extension of another checkout. */
+    BASELINE,
+
     /** Every link loses 1% of its packets in each direction. */
     LOSSY,
 
@@ -27,7 +30,7 @@ public enum BrowserScenario {
 
     LinkConditions createConditions(int accessMillis) {
         return switch (this) {
-            case REFERENCE, DNS -> LinkConditions.REFERENCE;
+            case REFERENCE, BASELINE, DNS -> LinkConditions.REFERENCE;
             case LOSSY -> LinkConditions.REFERENCE.withLossPercent(Condition.LOSS_PERCENT);
             case SLOW_LINK -> LinkConditions.REFERENCE.withAccessMillis(accessMillis);
         };

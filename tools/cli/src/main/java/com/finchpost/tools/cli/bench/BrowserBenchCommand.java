@@ -51,7 +51,7 @@ public final class BrowserBenchCommand implements WideAreaBenchCommand {
             description =
                     "Many browsers on the fleet: reference, lossy, slow-link, dns. Pages of one browser, on a small"
                             + " cluster of their own: badge, idle, other-pages, round-trips, reuse, failover, failing-search."
-                            + " Default: the first five.")
+                            + " Default: the first five. Fleet scenarios can be repeated, and baseline is reference with --baseline.")
     private List<String> scenarios = List.of("reference", "lossy", "slow-link", "dns", "badge");
 
     @Option(
@@ -86,6 +86,13 @@ public final class BrowserBenchCommand implements WideAreaBenchCommand {
             description = "Measure the extension of another source checkout, after 'npm ci' in its web directory.")
     private @Nullable Path checkoutDirectory;
 
+    @Option(
+            names = "--baseline",
+            paramLabel = "DIRECTORY",
+            description =
+                    "Like --checkout, for the scenario baseline, which can alternate with reference on one fleet.")
+    private @Nullable Path baselineDirectory;
+
     @Option(names = "--chromium-option", paramLabel = "OPTION", description = "Extra option for Chromium.")
     private List<String> chromiumOptions = new ArrayList<>();
 
@@ -99,14 +106,20 @@ public final class BrowserBenchCommand implements WideAreaBenchCommand {
     public int runBenchmark() throws Exception {
         checkOptions();
         options.scaleDefaultRate(MODEL_RATE_FACTOR);
-        List<BrowserScenario> fleetScenarios = Stream.of(BrowserScenario.values())
-                .filter(scenario -> scenarios.contains(scenario.getName()))
+        List<BrowserScenario> fleetScenarios = scenarios.stream()
+                .flatMap(name -> Stream.of(BrowserScenario.values())
+                        .filter(scenario -> scenario.getName().equals(name)))
                 .toList();
-        List<String> driverCommand = buildCommand("benchmark:pool");
+        List<String> driverCommand = buildCommand("benchmark:pool", checkoutDirectory);
         if (traceFile != null) {
             driverCommand.add("--trace=" + traceFile.toAbsolutePath());
         }
-        var settings = new BrowserBenchmark.Settings(driverCommand, browserCount, lookupCount, accessMillis);
+        var settings = new BrowserBenchmark.Settings(
+                driverCommand,
+                buildCommand("benchmark:pool", baselineDirectory),
+                browserCount,
+                lookupCount,
+                accessMillis);
         BenchmarkResult result = fleetScenarios.isEmpty()
                 ? new BenchmarkResult(new Figures(), List.of(), 0)
                 : new BrowserBenchmark(options.createSettingsAtReferenceRatios(), settings, options::printProgress)
@@ -130,6 +143,9 @@ public final class BrowserBenchCommand implements WideAreaBenchCommand {
                 .toList();
         scenarios.forEach(
                 name -> checkArgument(names.contains(name), "--scenarios has \"%s\"; expected any of %s", name, names));
+        checkArgument(
+                scenarios.contains(BrowserScenario.BASELINE.getName()) == (baselineDirectory != null),
+                "--baseline and the scenario baseline need each other");
         checkArgument(sampleCount > 0, "--samples is %s; expected at least 1", sampleCount);
         checkArgument(browserCount > 0, "--browsers is %s; expected at least 1", browserCount);
         checkArgument(lookupCount > 0, "--lookups is %s; expected at least 1", lookupCount);
@@ -145,7 +161,7 @@ public final class BrowserBenchCommand implements WideAreaBenchCommand {
         }
         Path outputFile = Files.createTempFile("finchpost-pages-", ".json");
         outputFile.toFile().deleteOnExit();
-        List<String> command = buildCommand("benchmark:pages");
+        List<String> command = buildCommand("benchmark:pages", checkoutDirectory);
         command.addAll(List.of(
                 "--output=" + outputFile, "--samples=" + sampleCount, "--cluster-option=--mirrors=" + pageMirrorCount));
         pageScenarios.forEach(name -> command.add("--scenario=" + name));
@@ -159,11 +175,10 @@ public final class BrowserBenchCommand implements WideAreaBenchCommand {
         return Json.MAPPER.readTree(Files.readAllBytes(outputFile));
     }
 
-    private List<String> buildCommand(String scriptName) {
+    private List<String> buildCommand(String scriptName, @Nullable Path checkout) {
         List<String> command = new ArrayList<>(List.of(
                 "npm", "--silent", "--prefix", homeDirectory.resolve("web").toString(), "run", scriptName, "--"));
-        command.add("--checkout="
-                + requireNonNullElse(checkoutDirectory, homeDirectory).toAbsolutePath());
+        command.add("--checkout=" + requireNonNullElse(checkout, homeDirectory).toAbsolutePath());
         chromiumOptions.forEach(option -> command.add("--chromium-option=" + option));
         return command;
     }
