@@ -247,6 +247,29 @@ describe('the badge', () => {
         ]);
       });
 
+      it('leaves nothing in a page whose answer arrives before its body', async (context) => {
+        await setRating('stalled', 4.5);
+        const server = await startServer((_request, response) => {
+          response.setHeader('Content-Type', 'text/html; charset=utf-8');
+          response.write(
+            `<!doctype html><meta property="og:type" content="product">${' '.repeat(2000)}`,
+          );
+          const script =
+            'window.earlyNames = [...document.documentElement.children].map((child) => child.localName)';
+          void waitUntil(() => proxy.countLookups('stalled.localhost') > 0)
+            .then(() => setTimeout(500))
+            .finally(() => response.end(`<script>${script}</script>${SHOP_HTML}`));
+        });
+        context.after(server.close);
+        const page = await session.openPage(`http://stalled.localhost:${server.port}/`);
+        const badge = await BadgeDriver.attach(page);
+        await badge.waitForText('.rating', /4\.5/);
+        await badge.clickElement('.badge');
+        await badge.waitForText('.verification', /^Data signed/);
+        assert.deepEqual(await page.evaluate('earlyNames'), ['head']);
+        assert.equal(await page.$$eval(SHADOW_HOST_SELECTOR, (hosts) => hosts.length), 1);
+      });
+
       it('returns without a lookup after the page has rendered again', async () => {
         await setRating('rendered', 4.5);
         const { page } = await session.openVerifiedShop('rendered', SHOP_PATH);
