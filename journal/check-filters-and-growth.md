@@ -40,6 +40,8 @@ Its reviews have no facets, and it sends no filtered query.
 In the second run, the wiped origin node needed 140 s to serve again and two wiped mirrors 70 and 78 s, against the checker's limit of 60 s. One lookup at a running origin node exceeded its timeout of 4 s.
 The origin node took 40 s to log its first line, 51 s to copy the checkpoint and 32 s to catch up. Another cluster of three nodes shared the four cores during exactly that time, so lack of CPU is the likely cause. It is not established.
 A third, short run was meant to repeat the wipe without that cluster. It ended after one cut link, without a violation, and before the wipe.
+A later run on 18 cores with priority (five origin nodes, six mirrors, `f7f579f4`) wiped an origin node and some mirrors ten times. Every origin node served again within 11.7 s, and every mirror within 6.5 s, with its repair
+complete within 11.7 s. The checker's only complaint was refused transactions: its writer sends no `Finchpost-Guards`, and in the one case that was traced, had put a deleted review again.
 
 Five earlier reproductions of consensus bugs still hold: a leader's truncation of its own log, a purge that stopped the leader, the feed's retention, two nodes' clock drift, and an unreachable watermark.
 The clock drift's first set-up timed out while about 20 processes shared the cores; it was run again.
@@ -58,7 +60,7 @@ The clock drift's first set-up timed out while about 20 processes shared the cor
 The admission's simulations keep their thresholds, and the tests of the import, the fallback and the state store assert as much as before. These cover less:
 
 - `packaging/test-upgrade` no longer has any writer of 0.6.0 after log format 5 starts, and its `client.json` comes from 0.6.0.
-- `QuotaPolicyTest` no longer requires that repeated purges of unchanged shards drop none. The behaviour changed with it.
+- `QuotaPolicyTest` no longer requires that repeated purges of unchanged shards drop none. The behaviour changed with it. Both have since been restored.
 - The last-resort test in `RequestLimitsTest` needs `Retry-After` on one response and accepts status 200 for the rest.
 - The mutant `restore-roll-forward` now also disables `--min-version`, and `restore-version` the record of lost versions. So neither shows that the checker notices its first guard alone.
 

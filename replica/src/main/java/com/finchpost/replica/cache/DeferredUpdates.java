@@ -39,6 +39,7 @@ final class DeferredUpdates {
     }
 
     private final PageFile file;
+    private final ChainReader chainReader;
     private final long maxBytes;
 
     @GuardedBy("this")
@@ -47,7 +48,8 @@ final class DeferredUpdates {
     @GuardedBy("this")
     private long heapBytes;
 
-    DeferredUpdates(PageFile file, long maxBytes) {
+    DeferredUpdates(PageFile file, ChainReader chainReader, long maxBytes) {
+        this.chainReader = chainReader;
         this.file = file;
         this.maxBytes = maxBytes;
     }
@@ -151,7 +153,7 @@ final class DeferredUpdates {
     }
 
     private @Nullable RecordChain rebuildState(Chain chain, int differenceCount) {
-        RecordChain stored = RecordChain.readChain(file, file.findRecord(chain.fileLocation(), 1, _ -> true, true));
+        RecordChain stored = chainReader.readChain(file.findRecord(chain.fileLocation(), 1, _ -> true, true));
         if (stored == null || differenceCount == 0) {
             return stored;
         }

@@ -50,6 +50,7 @@ public final class EntryCache implements Closeable {
     private final FrequencySketch sketch;
     private final WriteBudget writeBudget;
     private final Cache<Bytes, CacheEntry> buffer;
+    private final ChainReader chainReader;
     private final DeferredUpdates deferredUpdates;
     private final long heapBytes;
     private int elapsedSeconds;
@@ -73,8 +74,9 @@ public final class EntryCache implements Closeable {
                 .<Bytes, CacheEntry>weigher((name, entry) ->
                         BUFFER_OVERHEAD_BYTES + name.length() + entry.header().length + entry.body().length)
                 .build();
-        deferredUpdates = new DeferredUpdates(file, bufferBytes);
-        heapBytes = 2 * bufferBytes + index.getHeapBytes() + sketch.getHeapBytes();
+        chainReader = new ChainReader(file, bufferBytes / 2);
+        deferredUpdates = new DeferredUpdates(file, chainReader, bufferBytes);
+        heapBytes = 2 * bufferBytes + bufferBytes / 2 + index.getHeapBytes() + sketch.getHeapBytes();
     }
 
     /** Makes the entries of earlier processes readable. Reads the whole file, while the other methods work. */
@@ -261,7 +263,7 @@ public final class EntryCache implements Closeable {
     }
 
     private @Nullable RecordChain loadWrittenChain(long id, Predicate<Hash> filter) {
-        return RecordChain.readChain(file, file.findRecord(file.findLocation(id), MAX_SEARCHED_RECORDS, filter, true));
+        return chainReader.readChain(file.findRecord(file.findLocation(id), MAX_SEARCHED_RECORDS, filter, true));
     }
 
     private boolean appendEntry(CacheKey key, CacheEntry entry, Priority priority, BooleanSupplier isServed) {

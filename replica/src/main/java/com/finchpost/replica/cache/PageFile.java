@@ -153,6 +153,10 @@ final class PageFile implements Closeable {
         return null;
     }
 
+    boolean containsLocation(long location) {
+        return segmentsBySequence.containsKey(Segment.getSequence(location));
+    }
+
     /**
      * Returns whether {@code record} was appended.
      *

@@ -54,6 +54,25 @@ class EntryCacheTest extends CacheTestBase {
     }
 
     @Test
+    void rebuiltStateEndsWithItsBase() {
+        byte[] content = createContent(0);
+        for (int version = 0; version < 3; version++) {
+            content[version]++;
+            cache.putBlock(createKey(0), new CacheEntry(createHash(version), CompressedBlock.encode(content)), SERVED);
+            // Starts another segment after the base.
+            nowMillis += HOURS.toMillis(version == 0 ? 12 : 0);
+            cache.endSecond(FILE_BYTES, 0);
+        }
+        assertThat(cache.loadChain(createKey(0).id()).differenceCount()).isEqualTo(2);
+
+        nowMillis += HOURS.toMillis(12);
+        cache.endSecond(FILE_BYTES, 0);
+
+        assertThat(cache.getFileBytes()).isPositive();
+        assertThat(cache.loadChain(createKey(0).id())).isNull();
+    }
+
+    @Test
     void keysThatChangeInEveryVersionStayCurrentWithoutAWriteBudget() throws IOException {
         reopenCache(1 << 20);
         putEntries(0, 10);
