@@ -330,11 +330,11 @@ it('a burst of lookups runs 32 searches at a time, and a waiting one can be abor
   assert.equal(searchCount, 32);
 });
 
-it('with the parameters of a browser, hedges start at most 5 downloads of a slow answer', async (context) => {
+it('with the parameters of a browser, hedges start at most 4 downloads of a slow answer', async (context) => {
   const fleet = new FakeFleet(40);
   const client = await fleet.openClient({ parameters: BROWSER_PARAMETERS });
   context.after(() => client.close());
-  const downloaded = waitUntil(() => fleet.listRequests('/v1/lookup').length >= 5).then(() =>
+  const downloaded = waitUntil(() => fleet.listRequests('/v1/lookup').length >= 4).then(() =>
     setTimeout(1200, undefined),
   );
   fleet.intercept = ({ path }) => {
@@ -344,7 +344,7 @@ it('with the parameters of a browser, hedges start at most 5 downloads of a slow
     return path === '/v1/lookup' ? downloaded : undefined;
   };
   await client.lookupCompanies(['shop.example']);
-  assert.equal(fleet.listRequests('/v1/lookup').length, 5);
+  assert.equal(fleet.listRequests('/v1/lookup').length, 4);
 });
 
 async function assertLookupBesideRefusals(

@@ -7,9 +7,11 @@ const BUSY_SCORE = 2;
 const OVERLOAD_SCORE = 2 * BUSY_SCORE;
 const OPEN_SCORE = 3 * BUSY_SCORE;
 const MAX_SCORE = 6 * BUSY_SCORE;
-const MAX_BACKOFF_MILLIS = 6000;
+const MAX_BACKOFF_MILLIS = 8000;
 /** A client that no node has told "busy" may lack any connection, so only this many refusals double its backoff. */
-const STEPS_PER_DOUBLING = 10;
+const STEPS_PER_DOUBLING = 2;
+/** Once its own mirror and a failover have refused it in a confirmed overload, a lookup cannot be timely anyway. */
+const CONFIRMED_DOUBLING_COUNT = 2;
 const MAX_STEP_COUNT = 4 * STEPS_PER_DOUBLING;
 /** This many consecutive silent retries are each replaced after one round, unless queues or closed connections show a real overload. */
 const PROMPT_RETRY_COUNT = 8;
@@ -109,14 +111,19 @@ export class CircuitBreaker {
     );
     this.#refusalEndMillis = nowMillis + parameters.overloadMillis;
     if (this.isOverloaded() || (isBusy && this.#score >= OVERLOAD_SCORE)) this.recordOverload();
-    if (!startsBackoff || !this.isOpen()) return;
+    const isConfirmed = this.isOverloadConfirmed();
+    if (!startsBackoff || !(this.isOpen() || isConfirmed)) return;
+    this.#score = Math.max(this.#score, OPEN_SCORE);
+    const doublingCount =
+      Math.floor(this.#backoffStepCount / STEPS_PER_DOUBLING) +
+      (isConfirmed ? CONFIRMED_DOUBLING_COUNT : 0);
     const backoffMillis = Math.min(
-      2 * parameters.roundMillis * 2 ** Math.floor(this.#backoffStepCount / STEPS_PER_DOUBLING),
+      2 * parameters.roundMillis * 2 ** doublingCount,
       MAX_BACKOFF_MILLIS,
     );
     const halfMillis = Math.floor(backoffMillis / 2);
     this.#backoffStepCount = Math.min(
-      this.#backoffStepCount + (this.#wasBusy ? STEPS_PER_DOUBLING : 1),
+      this.#backoffStepCount + (isConfirmed ? STEPS_PER_DOUBLING : 1),
       MAX_STEP_COUNT,
     );
     this.#retryMillis = nowMillis + halfMillis + random.drawInteger(backoffMillis);

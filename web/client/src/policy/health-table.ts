@@ -29,6 +29,8 @@ class NodeHealth {
   failureCount = 0;
   failureKind: Failure['kind'] | undefined;
   wasInconclusive = false;
+  /** Whether another node has answered in its place since its last answer. */
+  wasLate = false;
 }
 
 const UNKNOWN = new NodeHealth();
@@ -105,6 +107,7 @@ export class HealthTable {
     health.eligibleMillis = 0;
     health.failureCount = 0;
     health.failureKind = undefined;
+    health.wasLate = false;
     if (!this.isDemoted(node)) health.penaltyEndMillis = 0;
     this.preferNode(node, preferredIndex);
   }
@@ -137,6 +140,16 @@ export class HealthTable {
     const penaltyMillis = isLasting ? PENALTY_MILLIS : backoffMillis;
     this.extendPenalty(node, kind === 'forged' ? DEMOTION_MILLIS : penaltyMillis);
     if (kind === 'rejected' || kind === 'forged') this.#removePreferred(node);
+  }
+
+  /** A silent node is always cancelled before its timeout, so this is how the table learns of it. */
+  recordLateAttempt(node: NodeEntry): void {
+    const { latency, parameters } = this.context;
+    const health = this.#getOrAddHealth(node.url);
+    // Where all mirrors are often late, replacing one costs handshakes and gains nothing.
+    if (health.wasLate || !latency.isOftenLate())
+      this.extendPenalty(node, parameters.busySearchMillis);
+    health.wasLate = true;
   }
 
   extendPenalty(node: NodeEntry, durationMillis: number): void {

@@ -18,6 +18,8 @@ export class LatencyEstimator {
   homeRoundTripMillis: number;
   /** The queue time that the last winner reported. */
   queueMillis = 0;
+  /** Each failover that the region itself answered adds `SAMPLE_COUNT`, and each answer subtracts 1. */
+  #lateScore = 0;
 
   constructor(
     private readonly parameters: PolicyParameters,
@@ -40,6 +42,16 @@ export class LatencyEstimator {
       region === this.homeRegion ||
       this.getRoundTripMillis() < this.homeRoundTripMillis;
     if (!this.isHomeConfigured && !this.usesOrigin() && isNearest) this.adoptCurrentRegion();
+  }
+
+  recordLateness(wasLate: boolean): void {
+    const score = this.#lateScore + (wasLate ? SAMPLE_COUNT : 0) - 1;
+    this.#lateScore = Math.max(0, Math.min(score, 4 * SAMPLE_COUNT));
+  }
+
+  /** Whether the region's answers are often late, so that a late one is no sign of an outage. */
+  isOftenLate(): boolean {
+    return this.#lateScore >= SAMPLE_COUNT;
   }
 
   adoptCurrentRegion(): void {

@@ -10,6 +10,7 @@ export const FAILOVER_ROUND = 2;
 const SECOND_FAILOVER_ROUND = 3;
 const FAILOVER_WIDTH = 2;
 const MIN_SCAN_WIDTH = 2;
+const SCAN_REPEAT_PERIOD = 8;
 /** Lengthens and spreads the rounds of thousands of pending lookups. */
 const ROUND_MILLIS_PER_LOOKUP = 10;
 
@@ -51,13 +52,8 @@ export class LookupSchedule {
         search.refusedRound === 0 &&
         !breaker.isOverloaded()
       ) {
-        // The nearby attempts usually answer before the second part, which then opens no distant connections.
         const isFirstPart = roundIndex === FAILOVER_ROUND;
-        this.#startRetries(
-          search,
-          1,
-          isFirstPart ? Math.min(FAILOVER_WIDTH, parameters.distantWidth) : 1,
-        );
+        this.#startFailover(search, isFirstPart);
         delayMillis = isFirstPart
           ? Math.min(coldMillis, delayMillis)
           : Math.max(coldMillis, delayMillis - coldMillis);
@@ -101,7 +97,9 @@ export class LookupSchedule {
       .listAttempts()
       .filter(({ isResponding, verified }) => isResponding && !verified);
     return (
-      (downloads.length >= maxDownloadCount || search.hasExclusiveAttempt()) &&
+      (downloads.length >= maxDownloadCount ||
+        downloads.length + this.#countPresumedDownloads(search) >= 2 * maxDownloadCount ||
+        search.hasExclusiveAttempt()) &&
       this.context.computeStallMillis(search) % (3 * periodMillis) < periodMillis
     );
   }
@@ -126,6 +124,22 @@ export class LookupSchedule {
       if (!search.isPending(node)) context.startAttempt(search, node);
     }
     return !!node;
+  }
+
+  /** A preflight's response shows that its region is reachable, so the recent lookups that were sent there may be downloading. */
+  #countPresumedDownloads(search: Search): number {
+    const { nowMillis, parameters } = this.context;
+    const attempts = search.listAttempts();
+    const regions = attempts
+      .filter(({ hasPreflight, isResponding }) => hasPreflight && isResponding)
+      .map(({ node }) => node.region);
+    return attempts.filter(
+      ({ hasPreflight, isResponding, node, startMillis }) =>
+        !hasPreflight &&
+        !isResponding &&
+        regions.includes(node.region) &&
+        nowMillis - startMillis < 4 * parameters.roundMillis,
+    ).length;
   }
 
   /** A browser cannot stop a download, so it starts no more. Other clients wait only after they have stopped all but one. */
@@ -186,6 +200,26 @@ export class LookupSchedule {
           context.startAttempt(search, mirror);
         else this.#tryRetry(search, mirror);
       }
+    }
+  }
+
+  /**
+   * The nearby attempts usually answer before the second part, which then opens no distant
+   * connections. Where answers are often late, handshakes would slow the mirrors further, so the
+   * first part has a single attempt.
+   */
+  #startFailover(search: Search, isFirstPart: boolean): void {
+    const { directory, latency, parameters, selector } = this.context;
+    const width = Math.min(FAILOVER_WIDTH, parameters.distantWidth);
+    if (!latency.isOftenLate()) {
+      // The second part adds one distant mirror, and one distant shield.
+      this.#startRetries(search, 1, isFirstPart || directory.shields.length > 0 ? width : 1);
+    } else if (isFirstPart) {
+      const shield = selector.selectShield(search);
+      const isNearby = !!shield && shield.region === latency.getSearchRegion();
+      this.#tryRetry(search, isNearby ? shield : selector.selectNearby(search));
+    } else {
+      this.#startRetries(search, 1, width + 1);
     }
   }
 
@@ -271,7 +305,17 @@ export class LookupSchedule {
           selector.isCandidate(search, node)
         );
       };
-      for (const mirror of table.listLeastRecent(directory.mirrors, isDue, search, width))
+      // An honest mirror that was busy need not wait for the end of a long pass.
+      const repeats = selector.hasAskedAll(search)
+        ? []
+        : selector.listRepeats(search, Math.floor(width / SCAN_REPEAT_PERIOD));
+      for (const node of repeats) context.startAttempt(search, node);
+      for (const mirror of table.listLeastRecent(
+        directory.mirrors,
+        isDue,
+        search,
+        width - repeats.length,
+      ))
         context.startAttempt(search, mirror);
       table.advanceScanIndex();
     }

@@ -83,15 +83,21 @@ export class NodeSelector {
 
   /** At every `REPEAT_PERIOD`th `index`, returns the mirror or shield that refused the lookup longest ago. */
   selectRepeat(search: Search, index: number): NodeEntry | undefined {
-    if (index % REPEAT_PERIOD !== REPEAT_PERIOD - 1) return undefined;
+    return index % REPEAT_PERIOD === REPEAT_PERIOD - 1 ? this.listRepeats(search, 1)[0] : undefined;
+  }
+
+  /** Returns up to `maxCount` of the mirrors and shields that have refused the lookup, the earliest first. */
+  listRepeats(search: Search, maxCount: number): NodeEntry[] {
     return search
       .listFailures()
-      .find(
+      .filter(
         ({ node, failure }) =>
           isTemporary(failure) &&
           !this.context.directory.isOrigin(node) &&
           this.isCandidate(search, node),
-      )?.node;
+      )
+      .slice(0, maxCount)
+      .map(({ node }) => node);
   }
 
   selectAny(search: Search): NodeEntry | undefined {

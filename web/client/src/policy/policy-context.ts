@@ -116,7 +116,7 @@ export class PolicyContext {
       !this.directory.isShield(node) &&
       preflightThreshold > 0 &&
       search.attemptsByUrl.size >= preflightThreshold;
-    const isRepeat = search.countFailures(node) > 0;
+    const isRepeat = search.countFailures(node) > 0 || search.hasBeenOvertaken;
     const slowMillis = SLOW_TIMEOUT_FACTOR * attemptTimeoutMillis;
     const needsConnection = this.needsConnection(node);
     if (needsConnection) this.budget.recordConnectionStart(node);

@@ -4,6 +4,8 @@ import type { PolicyContext } from './policy-context.js';
 
 export const MIN_INTERVAL_MILLIS = 1000;
 export const MAX_INTERVAL_MILLIS = 1_800_000;
+/** The longest interval of a client whose nearby region is lost. */
+const AWAY_INTERVAL_MILLIS = 8000;
 /** While the origin is stopped, every comparison of roots is a handshake that gains nothing. */
 const RECHECK_FACTOR = 3;
 const MAX_WIDTH = 3;
@@ -31,7 +33,8 @@ export class ProbeSchedule {
 
   /** Called when the client has moved to another region, or to a shield. */
   restartProbes(): void {
-    this.#hasLeftOverload = this.context.breaker.isOverloaded();
+    const { breaker } = this.context;
+    this.#hasLeftOverload = breaker.isOverloaded() || breaker.wasRecentlyRefused();
     this.intervalMillis = (this.#hasLeftOverload ? 8 : 1) * MIN_INTERVAL_MILLIS;
     this.dueMillis = this.context.nowMillis;
     this.#roundCount = 0;
@@ -50,9 +53,13 @@ export class ProbeSchedule {
       this.#lagDueMillis = nowMillis + MIN_INTERVAL_MILLIS;
       this.#startProbe(this.#selectIn(this.#wasProbeAsOld ? undefined : latency.currentRegion));
     }
-    // Probes would add handshakes to an overload, and an early return would renew it. Only the origin must be left anyway.
-    if (nowMillis < this.dueMillis || (!context.hasSpareCapacity() && !context.prefersOrigin()))
-      return;
+    // Probes would add handshakes to an overload, and an early return would renew it. The origin must
+    // be left anyway, and one refusal does not keep a client on a shield.
+    const mayProbe =
+      context.hasSpareCapacity() ||
+      context.prefersOrigin() ||
+      (directory.isShield(winner) && !latency.isLoaded() && !context.breaker.isOverloaded());
+    if (nowMillis < this.dueMillis || !mayProbe) return;
     if (this.intervalMillis >= MAX_INTERVAL_MILLIS) this.probedRegions.clear();
     const mirrors = this.#selectMirrors(winner, losers);
     if (mirrors.length === 0 && this.probedRegions.size === 0) return;
@@ -61,9 +68,13 @@ export class ProbeSchedule {
     this.dueMillis = nowMillis + this.intervalMillis;
     // Silent mirrors pay nothing for a probe, and a shield or the origin must be relieved as soon as they return.
     const urgentMillis = (this.#hasLeftOverload ? 16 : 2) * MIN_INTERVAL_MILLIS;
+    const mirrorMillis =
+      latency.isAway() && latency.homeRoundTripMillis <= context.parameters.nearbyMillis
+        ? AWAY_INTERVAL_MILLIS
+        : MAX_INTERVAL_MILLIS;
     this.intervalMillis = Math.min(
       2 * this.intervalMillis,
-      directory.isMirror(winner) ? MAX_INTERVAL_MILLIS : urgentMillis,
+      directory.isMirror(winner) ? mirrorMillis : urgentMillis,
     );
   }
 

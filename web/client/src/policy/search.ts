@@ -42,6 +42,8 @@ export class Search {
   /** When the first authentic answer arrived, while its acceptance lasts. More requests would not shorten that. */
   acceptingMillis = NEVER;
   hasVerifiedAnswer = false;
+  /** Whether a concurrent lookup has overtaken an answer, which shows that the node or the link is slow. */
+  hasBeenOvertaken = false;
   /** The `roundCount` at which a node was last busy or closed the connection, or 0. */
   refusedRound = 0;
   /** The only download that continues on a link that several have congested. */

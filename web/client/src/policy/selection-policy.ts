@@ -218,6 +218,7 @@ export class SelectionPolicy {
       case 'Overtaken':
         context.removeAttempt(search, attempt);
         search.endAcceptance(context.nowMillis);
+        search.hasBeenOvertaken = true;
         context.startAttempt(search, attempt.node);
         search.roundDueMillis = context.nowMillis + context.latency.getWarmDelayMillis();
         return;
@@ -341,16 +342,15 @@ export class SelectionPolicy {
    * return an expired root would keep a slower honest one from ever finishing.
    */
   #recordVerified(search: Search, attempt: Attempt, queueMillis: number): void {
-    const { latency, nowMillis, parameters, table } = this.#context;
+    const { latency, nowMillis, table } = this.#context;
     table.recordConnection(attempt.node, true);
     attempt.verified = { atMillis: nowMillis, queueMillis };
     if (search.hasVerifiedAnswer) return;
     search.hasVerifiedAnswer = true;
     search.acceptingMillis = nowMillis;
     for (const other of search.listAttempts()) {
-      // A silent node is always cancelled before its timeout, so this is how the table learns of it.
       if (attempt.startMillis - other.startMillis >= latency.getColdDelayMillis())
-        table.extendPenalty(other.node, parameters.busySearchMillis);
+        table.recordLateAttempt(other.node);
       else if (other !== attempt) search.losers.push(other);
     }
     this.#context.cancelAttempts(search, (other) => !other.verified);
@@ -374,6 +374,11 @@ export class SelectionPolicy {
       );
     const region = directory.isOrigin(node) ? ORIGIN_REGION : node.region;
     const hasMoved = region !== latency.currentRegion;
+    latency.recordLateness(!hasMoved && search.roundCount > FAILOVER_ROUND);
+    if (!hasMoved && directory.isShield(node) && this.#keepsMirror(search)) {
+      table.recordAnswer(node, Infinity);
+      return;
+    }
     if (
       hasMoved &&
       winner.startMillis < this.#movedMillis &&
@@ -423,6 +428,13 @@ export class SelectionPolicy {
       rootAgeMillis,
       losers.map((loser) => loser.node),
     );
+  }
+
+  /** A shield that has only been quicker does not replace a mirror that may still serve the client. */
+  #keepsMirror(search: Search): boolean {
+    const context = this.#context;
+    const first = context.listPreferred().find((node) => context.table.isHealthy(node));
+    return search.refusedRound === 0 && !!first && context.directory.isMirror(first);
   }
 
   #recordFailure(search: Search, attempt: Attempt, failure: Failure, hasTimedOut: boolean): void {

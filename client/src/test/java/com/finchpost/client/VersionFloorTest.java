@@ -7,7 +7,6 @@ import static org.awaitility.Awaitility.await;
 
 import com.finchpost.client.FakeNetwork.Node;
 import com.finchpost.client.FakeNetwork.Version;
-import com.finchpost.client.policy.PolicyParameters;
 import com.finchpost.client.selection.AttemptException;
 import com.finchpost.client.selection.AttemptListener;
 import com.finchpost.protocol.directory.DirectoryEntry;
@@ -20,7 +19,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
@@ -102,12 +100,7 @@ class VersionFloorTest {
 
     @Test
     void stallingMirrorCannotRetainTheLockAndFailsAfterFourAnswers() throws IOException {
-        // The mirror stalls for as long as the lock is retained, which equals the default timeout.
-        PolicyParameters parameters = PolicyParameters.DEFAULT.withValues(Map.of("attempt_timeout_millis", 60_000));
-        try (FinchpostClient slow = configureDurableClient()
-                        .parameters(parameters)
-                        .listener(listener)
-                        .build();
+        try (FinchpostClient slow = configureDurableClient().listener(listener).build();
                 FinchpostClient fast = configureDurableClient().build()) {
             assertThat(startOvertakenQuery(slow, fast, 4).join().root().getVersion())
                     .isGreaterThanOrEqualTo(5);

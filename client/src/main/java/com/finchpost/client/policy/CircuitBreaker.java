@@ -15,10 +15,13 @@ final class CircuitBreaker {
 
     private static final int OPEN_SCORE = 3 * BUSY_SCORE;
     private static final int MAX_SCORE = 6 * BUSY_SCORE;
-    private static final long MAX_BACKOFF_MILLIS = 6_000;
+    private static final long MAX_BACKOFF_MILLIS = 8_000;
 
     /** A client that no node has told "busy" may lack any connection, so only this many refusals double its backoff. */
-    private static final int STEPS_PER_DOUBLING = 10;
+    private static final int STEPS_PER_DOUBLING = 2;
+
+    /** Once its own mirror and a failover have refused it in a confirmed overload, a lookup cannot be timely anyway. */
+    private static final int CONFIRMED_DOUBLING_COUNT = 2;
 
     private static final int MAX_STEP_COUNT = 4 * STEPS_PER_DOUBLING;
 
@@ -113,11 +116,12 @@ final class CircuitBreaker {
         if (isOverloaded() || (isBusy && score >= OVERLOAD_SCORE)) {
             recordOverload();
         }
-        if (startsBackoff && isOpen()) {
-            long backoffMillis = Math.min(
-                    (2L * context.parameters.roundMillis()) << (backoffStepCount / STEPS_PER_DOUBLING),
-                    MAX_BACKOFF_MILLIS);
-            backoffStepCount = Math.min(backoffStepCount + (wasBusy ? STEPS_PER_DOUBLING : 1), MAX_STEP_COUNT);
+        boolean isConfirmed = isOverloadConfirmed();
+        if (startsBackoff && (isOpen() || isConfirmed)) {
+            score = Math.max(score, OPEN_SCORE);
+            int doublingCount = backoffStepCount / STEPS_PER_DOUBLING + (isConfirmed ? CONFIRMED_DOUBLING_COUNT : 0);
+            long backoffMillis = Math.min((2L * context.parameters.roundMillis()) << doublingCount, MAX_BACKOFF_MILLIS);
+            backoffStepCount = Math.min(backoffStepCount + (isConfirmed ? STEPS_PER_DOUBLING : 1), MAX_STEP_COUNT);
             retryMillis = nowMillis + backoffMillis / 2 + context.random.drawInteger(backoffMillis);
             silentRetryCount = 0;
             lateRetryMillis = retryMillis + (wasBusy ? backoffMillis / 2 : 0);

@@ -110,6 +110,7 @@ final class HealthTable {
         health.eligibleMillis = 0;
         health.failureCount = 0;
         health.failureKind = null;
+        health.wasLate = false;
         if (!isDemoted(node)) {
             health.penaltyEndMillis = 0;
         }
@@ -146,6 +147,16 @@ final class HealthTable {
         if (failure.kind() == Kind.REJECTED || failure.kind() == Kind.FORGED) {
             preferredUrls.remove(node.url());
         }
+    }
+
+    /** A silent node is always cancelled before its timeout, so this is how the table learns of it. */
+    void recordLateAttempt(NodeAddress node) {
+        NodeHealth health = getOrAddHealth(node.url());
+        // Where all mirrors are often late, replacing one costs handshakes and gains nothing.
+        if (health.wasLate || !context.latency.isOftenLate()) {
+            extendPenalty(node, context.parameters.busySearchMillis());
+        }
+        health.wasLate = true;
     }
 
     void extendPenalty(NodeAddress node, long durationMillis) {

@@ -35,6 +35,9 @@ final class LatencyEstimator {
 
     private final PolicyParameters parameters;
 
+    /** Each failover that the region itself answered adds {@link #SAMPLE_COUNT}, and each answer subtracts 1. */
+    private int lateScore;
+
     LatencyEstimator(PolicyParameters parameters, @Nullable String configuredRegion, @Nullable String regionPrior) {
         this.parameters = parameters;
         isHomeConfigured = configuredRegion != null;
@@ -58,6 +61,15 @@ final class LatencyEstimator {
                 && (homeRegion == null || region.equals(homeRegion) || getRoundTripMillis() < homeRoundTripMillis)) {
             adoptCurrentRegion();
         }
+    }
+
+    void recordLateness(boolean wasLate) {
+        lateScore = Math.clamp(lateScore + (wasLate ? SAMPLE_COUNT : 0) - 1L, 0, 4 * SAMPLE_COUNT);
+    }
+
+    /** Returns whether the region's answers are often late, so that a late one is no sign of an outage. */
+    boolean isOftenLate() {
+        return lateScore >= SAMPLE_COUNT;
     }
 
     void adoptCurrentRegion() {

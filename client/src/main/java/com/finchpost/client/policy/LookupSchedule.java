@@ -16,6 +16,7 @@ final class LookupSchedule {
     private static final int SECOND_FAILOVER_ROUND = 3;
     private static final int FAILOVER_WIDTH = 2;
     private static final int MIN_SCAN_WIDTH = 2;
+    private static final int SCAN_REPEAT_PERIOD = 8;
 
     /** Lengthens and spreads the rounds of thousands of pending lookups. */
     private static final long ROUND_MILLIS_PER_LOOKUP = 10;
@@ -62,10 +63,8 @@ final class LookupSchedule {
             } else if (roundIndex <= SECOND_FAILOVER_ROUND
                     && search.refusedRound == 0
                     && !context.breaker.isOverloaded()) {
-                // The nearby attempts usually answer before the second part, which then opens no distant connections.
-                boolean isFirstPart = roundIndex == FAILOVER_ROUND;
-                startRetries(search, 1, isFirstPart ? Math.min(FAILOVER_WIDTH, parameters.distantWidth()) : 1);
-                delayMillis = isFirstPart
+                startFailover(search, roundIndex == FAILOVER_ROUND);
+                delayMillis = roundIndex == FAILOVER_ROUND
                         ? Math.min(coldMillis, delayMillis)
                         : Math.max(coldMillis, delayMillis - coldMillis);
             } else {
@@ -101,8 +100,24 @@ final class LookupSchedule {
         long downloadCount = search.attemptsByUrl.values().stream()
                 .filter(attempt -> attempt.isResponding && !attempt.isVerified())
                 .count();
-        return (downloadCount >= parameters.maxDownloadCount() || search.hasExclusiveAttempt())
+        return (downloadCount >= parameters.maxDownloadCount()
+                        || downloadCount + countPresumedDownloads(search) >= 2L * parameters.maxDownloadCount()
+                        || search.hasExclusiveAttempt())
                 && context.computeStallMillis(search) % (3 * periodMillis) < periodMillis;
+    }
+
+    /** A preflight's response shows that its region is reachable, so the recent lookups that were sent there may be downloading. */
+    private long countPresumedDownloads(Search search) {
+        List<String> regions = search.attemptsByUrl.values().stream()
+                .filter(attempt -> attempt.hasPreflight && attempt.isResponding)
+                .map(attempt -> attempt.node.region())
+                .toList();
+        return search.attemptsByUrl.values().stream()
+                .filter(attempt -> !attempt.hasPreflight
+                        && !attempt.isResponding
+                        && regions.contains(attempt.node.region())
+                        && context.nowMillis - attempt.startMillis < 4L * parameters.roundMillis())
+                .count();
     }
 
     /** A browser cannot stop a download, so it starts no more. Other clients wait only after they have stopped all but one. */
@@ -194,6 +209,25 @@ final class LookupSchedule {
         }
     }
 
+    /**
+     * The nearby attempts usually answer before the second part, which then opens no distant connections. Where answers are often
+     * late, handshakes would slow the mirrors further, so the first part has a single attempt.
+     */
+    private void startFailover(Search search, boolean isFirstPart) {
+        int width = Math.min(FAILOVER_WIDTH, parameters.distantWidth());
+        if (!latency.isOftenLate()) {
+            // The second part adds one distant mirror, and one distant shield.
+            startRetries(
+                    search, 1, isFirstPart || !context.directory.getShields().isEmpty() ? width : 1);
+        } else if (isFirstPart) {
+            NodeAddress shield = selector.selectShield(search);
+            boolean isNearby = shield != null && shield.region().equals(latency.getSearchRegion());
+            tryRetry(search, isNearby ? shield : selector.selectNearby(search));
+        } else {
+            startRetries(search, 1, width + 1);
+        }
+    }
+
     /** A wide round finds a working mirror behind silent ones sooner, but after a refusal it would add to an overload. */
     private void startRetries(Search search, int nearbyCount, int distantCount) {
         if (search.refusedRound > 0 || context.isRefused(search)) {
@@ -277,7 +311,8 @@ final class LookupSchedule {
                                 || (health.failureKind != Kind.REJECTED && health.failureKind != Kind.UNJUDGED))
                         && selector.isCandidate(search, node);
             };
-            table.listLeastRecent(context.directory.getMirrors(), isDue, search, width)
+            int repeatCount = selector.hasAskedAll(search) ? 0 : startScanRepeats(search, width / SCAN_REPEAT_PERIOD);
+            table.listLeastRecent(context.directory.getMirrors(), isDue, search, width - repeatCount)
                     .forEach(mirror -> context.startAttempt(search, mirror));
             table.advanceScanIndex();
         }
@@ -287,6 +322,13 @@ final class LookupSchedule {
             startIfPresent(search, selector.selectAny(search));
         }
         scannedCount += search.attemptCount - earlierCount;
+    }
+
+    /** An honest mirror that was busy need not wait for the end of a long pass. Returns the number of attempts. */
+    private int startScanRepeats(Search search, int maxCount) {
+        List<NodeAddress> nodes = selector.listRepeats(search, maxCount);
+        nodes.forEach(node -> context.startAttempt(search, node));
+        return nodes.size();
     }
 
     private long computeScanDelayMillis() {

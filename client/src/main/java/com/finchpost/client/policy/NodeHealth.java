@@ -24,4 +24,7 @@ final class NodeHealth {
     Failure.@Nullable Kind failureKind;
 
     boolean wasInconclusive;
+
+    /** Whether another node has answered in its place since its last answer. */
+    boolean wasLate;
 }

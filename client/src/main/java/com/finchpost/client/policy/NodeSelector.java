@@ -104,15 +104,19 @@ final class NodeSelector {
     /** At every {@link #REPEAT_PERIOD}th {@code index}, returns the mirror or shield that refused the lookup longest ago. */
     @Nullable
     NodeAddress selectRepeat(Search search, int index) {
-        if (index % REPEAT_PERIOD != REPEAT_PERIOD - 1) {
-            return null;
-        }
+        return index % REPEAT_PERIOD == REPEAT_PERIOD - 1
+                ? listRepeats(search, 1).stream().findFirst().orElse(null)
+                : null;
+    }
+
+    /** Returns up to {@code maxCount} of the mirrors and shields that have refused the lookup, the earliest first. */
+    List<NodeAddress> listRepeats(Search search, int maxCount) {
         return search.failuresByUrl.values().stream()
                 .filter(failed -> failed.failure().isTemporary())
                 .map(FailedNode::node)
                 .filter(node -> !context.directory.isOrigin(node) && isCandidate(search, node))
-                .findFirst()
-                .orElse(null);
+                .limit(maxCount)
+                .toList();
     }
 
     @Nullable

@@ -112,7 +112,7 @@ final class PolicyContext {
                 && !directory.isShield(node)
                 && parameters.preflightThreshold() > 0
                 && search.attemptsByUrl.size() >= parameters.preflightThreshold();
-        boolean isRepeat = search.countFailures(node) > 0;
+        boolean isRepeat = search.countFailures(node) > 0 || search.hasBeenOvertaken;
         long timeoutMillis = parameters.attemptTimeoutMillis();
         long slowMillis = SLOW_TIMEOUT_FACTOR * timeoutMillis;
         var attempt = new Attempt(

@@ -14,6 +14,9 @@ final class ProbeSchedule {
     static final long MIN_INTERVAL_MILLIS = 1_000;
     static final long MAX_INTERVAL_MILLIS = 1_800_000;
 
+    /** The longest interval of a client whose nearby region is lost. */
+    private static final long AWAY_INTERVAL_MILLIS = 8_000;
+
     /** While the origin is stopped, every comparison of roots is a handshake that gains nothing. */
     private static final int RECHECK_FACTOR = 3;
 
@@ -52,7 +55,7 @@ final class ProbeSchedule {
 
     /** Called when the client has moved to another region, or to a shield. */
     void restartProbes() {
-        hasLeftOverload = context.breaker.isOverloaded();
+        hasLeftOverload = context.breaker.isOverloaded() || context.breaker.wasRecentlyRefused();
         intervalMillis = (hasLeftOverload ? 8 : 1) * MIN_INTERVAL_MILLIS;
         dueMillis = context.nowMillis;
         roundCount = 0;
@@ -69,9 +72,12 @@ final class ProbeSchedule {
             lagDueMillis = context.nowMillis + MIN_INTERVAL_MILLIS;
             startProbe(selectIn(wasProbeAsOld ? null : latency.currentRegion));
         }
-        // Probes would add handshakes to an overload, and an early return would renew it. Only the origin must be left
-        // anyway.
-        if (context.nowMillis < dueMillis || (!context.hasSpareCapacity() && !context.prefersOrigin())) {
+        // Probes would add handshakes to an overload, and an early return would renew it. The origin must be left
+        // anyway, and one refusal does not keep a client on a shield.
+        boolean mayProbe = context.hasSpareCapacity()
+                || context.prefersOrigin()
+                || (context.directory.isShield(winner) && !latency.isLoaded() && !context.breaker.isOverloaded());
+        if (context.nowMillis < dueMillis || !mayProbe) {
             return;
         }
         if (intervalMillis >= MAX_INTERVAL_MILLIS) {
@@ -85,8 +91,11 @@ final class ProbeSchedule {
             // Silent mirrors pay nothing for a probe, and a shield or the origin must be relieved as soon as they
             // return.
             long urgentMillis = (hasLeftOverload ? 16 : 2) * MIN_INTERVAL_MILLIS;
-            intervalMillis = Math.min(
-                    2 * intervalMillis, context.directory.isMirror(winner) ? MAX_INTERVAL_MILLIS : urgentMillis);
+            long mirrorMillis = latency.isAway() && latency.homeRoundTripMillis <= parameters.nearbyMillis()
+                    ? AWAY_INTERVAL_MILLIS
+                    : MAX_INTERVAL_MILLIS;
+            intervalMillis =
+                    Math.min(2 * intervalMillis, context.directory.isMirror(winner) ? mirrorMillis : urgentMillis);
         }
     }
 

@@ -70,6 +70,9 @@ final class Search {
 
     boolean hasVerifiedAnswer;
 
+    /** Whether a concurrent lookup has overtaken an answer, which shows that the node or the link is slow. */
+    boolean hasBeenOvertaken;
+
     /** The {@link #roundCount} at which a node was last busy or closed the connection, or 0. */
     int refusedRound;
 

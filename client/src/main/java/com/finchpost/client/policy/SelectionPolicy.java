@@ -244,6 +244,7 @@ public final class SelectionPolicy {
             case Overtaken _ -> {
                 context.removeAttempt(search, attempt);
                 search.endAcceptance(context.nowMillis);
+                search.hasBeenOvertaken = true;
                 context.startAttempt(search, attempt.node);
                 search.roundDueMillis = context.nowMillis + latency.getWarmDelayMillis();
             }
@@ -368,9 +369,8 @@ public final class SelectionPolicy {
         search.hasVerifiedAnswer = true;
         search.acceptingMillis = context.nowMillis;
         for (Attempt other : search.attemptsByUrl.values()) {
-            // A silent node is always cancelled before its timeout, so this is how the table learns of it.
             if (attempt.startMillis - other.startMillis >= latency.getColdDelayMillis()) {
-                table.extendPenalty(other.node, parameters.busySearchMillis());
+                table.recordLateAttempt(other.node);
             } else if (!other.equals(attempt)) {
                 search.losers.add(other);
             }
@@ -392,6 +392,11 @@ public final class SelectionPolicy {
         }
         String region = context.directory.isOrigin(node) ? LatencyEstimator.ORIGIN_REGION : node.region();
         boolean hasMoved = !region.equals(latency.currentRegion);
+        latency.recordLateness(!hasMoved && search.roundCount > LookupSchedule.FAILOVER_ROUND);
+        if (!hasMoved && context.directory.isShield(node) && keepsMirror(search)) {
+            table.recordAnswer(node, Integer.MAX_VALUE);
+            return;
+        }
         if (hasMoved
                 && winner.startMillis < movedMillis
                 && !region.equals(latency.homeRegion)
@@ -434,6 +439,16 @@ public final class SelectionPolicy {
                 .forEach(loser -> table.preferNode(loser.node, Integer.MAX_VALUE));
         probes.startDueProbes(
                 node, rootAgeMillis, losers.stream().map(loser -> loser.node).toList());
+    }
+
+    /** A shield that has only been quicker does not replace a mirror that may still serve the client. */
+    private boolean keepsMirror(Search search) {
+        return search.refusedRound == 0
+                && context.listPreferred().stream()
+                        .filter(table::isHealthy)
+                        .findFirst()
+                        .filter(context.directory::isMirror)
+                        .isPresent();
     }
 
     private void recordFailure(Search search, Attempt attempt, Failure failure, boolean hasTimedOut) {

@@ -27,6 +27,10 @@ record Scenario(String name, Function<SimulatedFleet, SimulatedPopulation> run) 
             }),
             ofSteadyTraffic("close regions", fleet -> fleet.hasCloseRegions = true),
             ofSteadyTraffic("half silent", fleet -> fleet.silentShare = 0.5),
+            ofSteadyTraffic("busy hosts", fleet -> {
+                fleet.delayedShare = 0.4;
+                fleet.sourcelessShare = 0.002;
+            }),
             ofSteadyTraffic("untuned", Scenario::removeTuning),
             ofSteadyTraffic(
                     "untuned, 1% loss",
@@ -72,6 +76,18 @@ record Scenario(String name, Function<SimulatedFleet, SimulatedPopulation> run) 
                 fleet.setRegions(index -> index < 2, Behavior.SILENT);
                 clients.offerTraffic(10_000);
                 fleet.setRegions(index -> index < 2, Behavior.HONEST);
+            }),
+            ofFault("long loss, back", 10_000, (fleet, clients) -> {
+                List<Behavior> behaviors =
+                        fleet.mirrors.stream().map(mirror -> mirror.behavior).toList();
+                fleet.setMirrors(index -> index < 2, Behavior.SILENT);
+                fleet.shields.stream().limit(2).forEach(shield -> shield.behavior = Behavior.SILENT);
+                clients.offerTraffic(40_000);
+                for (int index = 0; index < behaviors.size(); index++) {
+                    fleet.mirrors.get(index).behavior = behaviors.get(index);
+                }
+                fleet.shields.forEach(shield -> shield.behavior = Behavior.HONEST);
+                clients.offerTraffic(20_000);
             }),
             ofFault("mirrors lag", 60_000, (fleet, _) -> {
                 for (int index = 0; index < fleet.mirrors.size(); index += 10) {

@@ -55,6 +55,39 @@ class ShieldSelectionTest {
     }
 
     @Test
+    void mirrorsThatAreOftenLateKeepTheirClientsAndGetFewMoreHandshakes() {
+        fleet.delayedShare = 0.4;
+        fleet.sourcelessShare = 0.002;
+        var clients = new SimulatedPopulation(fleet.addNodes(20), _ -> true, 400);
+        clients.offerTraffic(10_000);
+        clients.measureTraffic(40_000);
+
+        assertThat(clients.computeShieldShare()).isLessThan(0.03);
+        assertThat(clients.computePerLookup(fleet.handshakeCount)).isLessThan(0.55);
+    }
+
+    @Test
+    void clientsSoonReturnToARegionThatWasLostForLong() {
+        var clients = new SimulatedPopulation(fleet.addNodes(20), region -> region == 0, 200);
+        fleet.setRegions(region -> region == 0, Behavior.SILENT);
+        clients.offerTraffic(70_000);
+        fleet.setRegions(region -> region == 0, Behavior.HONEST);
+        clients.offerTraffic(15_000);
+        clients.measureTraffic(5_000);
+
+        assertThat(clients.computeRemoteShare()).isLessThan(0.01);
+    }
+
+    @Test
+    void newClientGetsItsTimeProofWithinTheRoundTripsOfItsLookup() {
+        var clients = new SimulatedPopulation(fleet.addNodes(20), _ -> true, 400);
+        clients.measureTraffic(20_000);
+
+        assertThat(clients.computeWaitMillis(50, SimulatedPopulation.ClientClass.NEW))
+                .isLessThan(4 * SimulatedFleet.REGIONAL_ROUND_TRIP_MILLIS);
+    }
+
+    @Test
     void clientWithoutAProofAsksEverySignerAndKeepsAskingMirrors() {
         fleet.addNodes(20).stopOrigin();
         fleet.shields.forEach(shield -> shield.behavior = Behavior.SILENT);

@@ -167,7 +167,7 @@ final class SimulatedConnection {
         if (!BUSY.equals(failure)) {
             fleet.byteCount += byteCount;
             serviceMillis += switch (request.route) {
-                case LOOKUP -> fleet.drawForwardMillis(node, byteCount);
+                case LOOKUP -> fleet.drawForwardMillis(node, byteCount) + fleet.drawHostDelayMillis(node);
                 case TIME -> Math.clamp(prefetchedMillis - time.nowMillis, 0, fleet.drawRelayMillis(node));
                 case PROBE -> 0;
             };

@@ -23,6 +23,7 @@ final class SimulatedFleet {
     private static final double ABSENCE_SHARE = 0.25;
     private static final double WRONG_PRIOR_SHARE = 0.1;
     private static final double HOLDOVER_MILLIS = 600_000;
+    private static final double MEAN_HOST_DELAY_MILLIS = 80;
     private static final int ABSENCE_BYTES = 1100;
     private static final int MIN_PAGE_BYTES = 11_500;
     private static final int MAX_PAGE_BYTES = 17_300;
@@ -48,6 +49,9 @@ final class SimulatedFleet {
 
     /** The share of lookups that a mirror refuses with status 429 although it is idle, because it reaches no holder. */
     double sourcelessShare;
+
+    /** The share of lookups that a busy host delays without reporting a queue, by {@link #MEAN_HOST_DELAY_MILLIS} on average. */
+    double delayedShare;
 
     /** The share of answers that another process overtakes. */
     double overtakenShare;
@@ -245,6 +249,11 @@ final class SimulatedFleet {
 
     boolean drawIsSourceless(SimulatedNode node) {
         return sourcelessShare > 0 && !node.isOrigin && !node.isShield && random.nextDouble() < sourcelessShare;
+    }
+
+    double drawHostDelayMillis(SimulatedNode node) {
+        boolean isDelayed = delayedShare > 0 && !node.isOrigin && !node.isShield && random.nextDouble() < delayedShare;
+        return isDelayed ? MEAN_HOST_DELAY_MILLIS * random.nextExponential() : 0;
     }
 
     int drawAnswerBytes() {

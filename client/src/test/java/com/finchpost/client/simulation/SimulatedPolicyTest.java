@@ -459,7 +459,7 @@ class SimulatedPolicyTest {
         int attemptCount = device.askedNodes.size();
         device.askedNodes.removeAll(fleet.origins);
         int repeatCount = device.askedNodes.size() - new HashSet<>(device.askedNodes).size();
-        assertThat(repeatCount).isBetween(1, attemptCount / 4);
+        assertThat(repeatCount).isBetween(100, attemptCount / 4);
     }
 
     @ParameterizedTest
