@@ -144,7 +144,8 @@ public final class FloodBenchmark {
                         "flooder_share_p1", Quantiles.percentiles().index(1).compute(flooderBytes) / meanFlooderBytes)
                 .putRounded(
                         "flooder_share_p99", Quantiles.percentiles().index(99).compute(flooderBytes) / meanFlooderBytes)
-                .putRounded("peak_rss_mib", mirror.readMebibytes("VmHWM"));
+                .putRounded("peak_rss_mib", mirror.readMebibytes("VmHWM"))
+                .putRounded("anonymous_rss_mib", mirror.readMebibytes("RssAnon"));
     }
 
     /** Returns when every lookup has ended. */

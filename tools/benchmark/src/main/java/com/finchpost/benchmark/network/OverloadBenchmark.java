@@ -45,9 +45,12 @@ public final class OverloadBenchmark {
 
     private static final List<Integer> CALIBRATION_CONCURRENCIES = List.of(12, 24, 48, 96);
     private static final int CALIBRATION_STEP_SECONDS = 4;
-    private static final int CALIBRATION_WARMUP_SECONDS = 15;
+    private static final int CALIBRATION_WARMUP_SECONDS = 30;
     private static final int CALIBRATION_CLIENT_COUNT = 200;
-    private static final double CALIBRATION_WARMUP_RATE = 100;
+
+    /** High enough for the mirrors to compile their code, which would otherwise take most of the shared processor. */
+    private static final double CALIBRATION_WARMUP_RATE = 2_000;
+
     private static final double CALIBRATION_ARRIVAL_RATE = 1_000;
 
     /** The resource that determines the fleet's capacity. */
