@@ -62,6 +62,20 @@ class ReplicaEndpointsTest extends OriginTestBase {
     }
 
     @Test
+    void busyNodeKeepsAnswersApartByQueryAndVersion() throws Exception {
+        RecordKey otherKey = TestOrigin.createKey(7, 0);
+        for (int version = 1; version <= 2; version++) {
+            origin.sealVersion(List.of(
+                    TestOrigin.createPut(SCORE_KEY, "score " + version), TestOrigin.createPut(otherKey, "other")));
+            // Beyond AnswerCache.UNCACHED_ANSWER_COUNT.
+            for (int repetition = 0; repetition < 300; repetition++) {
+                assertThat(origin.getServer().lookUpValue(SCORE_KEY)).isEqualTo("score " + version + "@" + version);
+                assertThat(origin.getServer().lookUpValue(otherKey)).isEqualTo("other@" + version);
+            }
+        }
+    }
+
+    @Test
     void postedBatchEqualsTheReferenceAnswer() throws Exception {
         List<Mutation> records = TestOrigin.createRecords(50, 5, 200, random);
         SignedRoot root = origin.sealVersion(records);

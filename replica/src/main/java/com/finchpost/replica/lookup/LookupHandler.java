@@ -51,6 +51,7 @@ public final class LookupHandler implements Handler {
     private final SectionLoader sections;
     private final Executor eventLoops;
     private final LookupMetrics metrics;
+    private final AnswerCache answers = new AnswerCache();
 
     /** The parameters of one request. */
     private record Lookup(
@@ -120,13 +121,22 @@ public final class LookupHandler implements Handler {
                             409, requireNonNull(version.root()).getEncoded().toUtf8())
                     .toFuture();
         }
+        Response answer = answers.findAnswer(version, lookup.encodedQuery());
+        if (answer != null) {
+            sections.recordCacheHit();
+            lookup.measurement().recordAnswer();
+            return answer.toFuture();
+        }
         List<BucketQuery> buckets = decodeQuery(lookup.encodedQuery())
                 .splitByBucket(version.header().getBucketBits(tree));
         List<@Nullable List<byte[]>> cached = findCachedSections(version, buckets, request.memory());
         int missCount = Collections.frequency(cached, null);
         if (missCount == 0) {
-            return encodeAnswer(lookup, version, buckets, Lists.transform(cached, Objects::requireNonNull))
-                    .toFuture();
+            answer = encodeAnswer(lookup, version, buckets, Lists.transform(cached, Objects::requireNonNull));
+            if (buckets.size() == 1) {
+                answers.offerAnswer(version, lookup.encodedQuery(), answer);
+            }
+            return answer.toFuture();
         }
         request.memory().charge((long) missCount * PENDING_LOAD_BYTES);
         return sections.getLoadQuota()

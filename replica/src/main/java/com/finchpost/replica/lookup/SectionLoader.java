@@ -89,6 +89,12 @@ public final class SectionLoader {
         return cache;
     }
 
+    /** Counts a section that the {@link AnswerCache} has supplied. */
+    void recordCacheHit() {
+        hitCount.increment();
+        cache.getEntries().recordRequest();
+    }
+
     /** Returns a copy of a cached section, which it charges to {@code memory}. */
     @Nullable
     List<byte[]> findCachedSection(TreeId tree, BucketQuery bucket, Hash bucketHash, MemoryAccount memory) {
