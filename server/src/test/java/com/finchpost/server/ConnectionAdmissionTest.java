@@ -26,6 +26,7 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @Tag("integration")
 class ConnectionAdmissionTest extends ServerFixture {
@@ -35,15 +36,7 @@ class ConnectionAdmissionTest extends ServerFixture {
     @CsvSource({"30,1000", "100,6000"})
     void saturatedEventLoopAnswersOrRefusesInTime(int readMillis, int timeoutMillis) throws Exception {
         // Stands for the cost of a handshake. All 200 would take at least three times the timeout.
-        NodeRuntime slowRuntime = closeAfterTest(NodeRuntime.create(EventLoops.create(1)))
-                .withServerCustomizer((channel, _) -> channel.pipeline().addLast(new ChannelInboundHandlerAdapter() {
-                    @Override
-                    public void channelRead(ChannelHandlerContext context, Object message) throws InterruptedException {
-                        Thread.sleep(readMillis);
-                        context.fireChannelRead(message);
-                    }
-                }));
-        HttpServer server = startServer(ServerConfig.ofLoopback(0), slowRuntime);
+        HttpServer server = startServer(ServerConfig.ofLoopback(0), createSlowRuntime(readMillis));
 
         // Loads the classes of both sides.
         assertThat(sendGet(createBrowserTransport("127.0.0.2"), server, "/hello")
@@ -94,9 +87,13 @@ class ConnectionAdmissionTest extends ServerFixture {
         writes.join();
     }
 
-    @Test
-    void firstConnectionsOfAWriterAndAScraperDoNotCompeteWithAStampedeOfBrowsers() throws Exception {
-        HttpServer server = startServer(createTlsConfig().withUplinkMbps(1.0));
+    @ParameterizedTest(name = "limited by the processor: {0}")
+    @ValueSource(booleans = {false, true})
+    void firstConnectionsOfAWriterAndAScraperDoNotCompeteWithAStampedeOfBrowsers(boolean isProcessorLimited)
+            throws Exception {
+        HttpServer server = isProcessorLimited
+                ? startServer(createTlsConfig(), createSlowRuntime(10))
+                : startServer(createTlsConfig().withUplinkMbps(1.0));
         // The JDK's TLS stands for a scraper that knows nothing about this server.
         SSLContext scraperTls = SSLContext.getInstance("TLS");
         scraperTls.init(
@@ -106,7 +103,8 @@ class ConnectionAdmissionTest extends ServerFixture {
         CompletableFuture<Void> operators = CompletableFuture.runAsync(
                 () -> {
                     await().atMost(TIMEOUT)
-                            .until(() -> server.getMetrics().getTotal("finchpost_http_refused_connections_total") > 20);
+                            .until(() ->
+                                    server.getMetrics().getTotal("finchpost_http_refused_connections_total") > 300);
                     HttpRequest write = HttpRequest.post(server.getLocalUrl() + "/echo", new byte[1])
                             .withTimeout(TIMEOUT);
                     assertThat(createTransport().send(write).join().status()).isEqualTo(200);
@@ -171,6 +169,17 @@ class ConnectionAdmissionTest extends ServerFixture {
             assertThat(sendGet(browser, server, target).join().status()).isEqualTo(200);
         }
         awaitMetric(server, "finchpost_http_accepted_connections_total", 2);
+    }
+
+    private NodeRuntime createSlowRuntime(int readMillis) {
+        return closeAfterTest(NodeRuntime.create(EventLoops.create(1)))
+                .withServerCustomizer((channel, _) -> channel.pipeline().addLast(new ChannelInboundHandlerAdapter() {
+                    @Override
+                    public void channelRead(ChannelHandlerContext context, Object message) throws InterruptedException {
+                        Thread.sleep(readMillis);
+                        context.fireChannelRead(message);
+                    }
+                }));
     }
 
     private static String scrapeMetrics(HttpServer server, SSLContext tls, String sourceAddress) {

@@ -132,6 +132,11 @@ public final class AdmissionController {
         return reservedHandshakes.getUnchecked(fingerprint).tryAcquire(1);
     }
 
+    /** Like {@link #tryAcquireReservedHandshake}, but acquires nothing. */
+    public boolean hasReservedHandshake(long fingerprint) {
+        return reservedHandshakes.getUnchecked(fingerprint).getBalance() >= 1;
+    }
+
     /** Gives handshakes a larger share and a longer wait, on a node whose clients have no alternative. */
     public void useLastResortHandshakeShare() {
         unknownHandshakeClass = ServiceClass.LAST_RESORT_HANDSHAKE;

@@ -269,6 +269,11 @@ final class FairQueue {
         return jobs.isEmpty() ? 0 : nowNanos - jobs.getFirst().arrivalNanos;
     }
 
+    /** Returns whether a regular job of {@code serviceClass} waits. */
+    boolean hasJobs(ServiceClass serviceClass) {
+        return !getSubqueue(serviceClass, Kind.REGULAR).jobs.isEmpty();
+    }
+
     int getTrackedCount() {
         return flows.size();
     }

@@ -58,6 +58,7 @@ public final class ProcessorScheduler {
     private int fullSliceCount;
     private long firstFullSliceNanos;
     private boolean isStanding;
+    private boolean hasWaitingHandshakes;
 
     ProcessorScheduler(Timer timer, LongSupplier nanoTime) {
         this.timer = timer;
@@ -113,6 +114,13 @@ public final class ProcessorScheduler {
         return queue != null && fullSliceCount > 0 && queue.getOverhead(ticket) > MAX_OVERHEAD_NANOS;
     }
 
+    public HandshakeLimit.Backlog getHandshakeBacklog() {
+        if (!hasWaitingHandshakes) {
+            return HandshakeLimit.Backlog.NONE;
+        }
+        return isStanding ? HandshakeLimit.Backlog.STANDING : HandshakeLimit.Backlog.WAITING;
+    }
+
     /** Returns whether only fewer connections can end the overload. */
     public boolean isCycleTooLong() {
         return isStanding && nanoTime.getAsLong() - cycleStartNanos > MAX_CYCLE_NANOS;
@@ -142,6 +150,7 @@ public final class ProcessorScheduler {
             queue = null;
             fullSliceCount = 0;
             isStanding = false;
+            hasWaitingHandshakes = false;
             timerScheduled = false;
             return;
         }
@@ -154,6 +163,8 @@ public final class ProcessorScheduler {
             timer.schedule(cycleTask, fullSliceCount > 0 ? 0 : TIMER_INTERVAL_NANOS);
         }
         isStanding = fullSliceCount == STANDING_SLICE_COUNT && startNanos - firstFullSliceNanos >= MAX_CYCLE_NANOS;
+        hasWaitingHandshakes =
+                current.hasJobs(ServiceClass.HANDSHAKE) || current.hasJobs(ServiceClass.LAST_RESORT_HANDSHAKE);
         if (isStanding) {
             current.expireJobs(nanoTime.getAsLong());
         }

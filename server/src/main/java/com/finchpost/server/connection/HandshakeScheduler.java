@@ -2,6 +2,7 @@ package com.finchpost.server.connection;
 
 import com.finchpost.server.admission.Ticket;
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.util.ReferenceCountUtil;
@@ -29,6 +30,17 @@ final class HandshakeScheduler extends ChannelInboundHandlerAdapter {
         this.ticket = connection.latestTicket;
         this.handshakeBytes = handshakeBytes;
         this.protocolInstaller = protocolInstaller;
+    }
+
+    @Override
+    public void channelActive(ChannelHandlerContext context) {
+        context.fireChannelActive();
+        if (context.channel().hasAttr(HandshakeFilter.CONSUMED_INPUT)) {
+            byte[] input =
+                    context.channel().attr(HandshakeFilter.CONSUMED_INPUT).getAndSet(null);
+            channelRead(context, Unpooled.wrappedBuffer(input));
+            context.fireChannelReadComplete();
+        }
     }
 
     @Override

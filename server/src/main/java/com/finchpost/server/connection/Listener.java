@@ -83,7 +83,15 @@ public final class Listener {
                 // One read of at most 64 KiB per iteration, so that no connection delays the others for long.
                 .childOption(ChannelOption.RECVBUF_ALLOCATOR, new AdaptiveRecvByteBufAllocator().maxMessagesPerRead(1))
                 .childOption(EpollChannelOption.TCP_NOTSENT_LOWAT, MAX_UNSENT_KERNEL_BYTES)
-                .handler(acceptLimiter)
+                .handler(new ChannelInitializer<Channel>() {
+                    @Override
+                    protected void initChannel(Channel channel) {
+                        if (tls != null) {
+                            channel.pipeline().addLast(new HandshakeFilter(dispatcher.admission));
+                        }
+                        channel.pipeline().addLast(acceptLimiter);
+                    }
+                })
                 .childHandler(new ChannelInitializer<SocketChannel>() {
                     @Override
                     protected void initChannel(SocketChannel channel) {

@@ -16,6 +16,9 @@ public final class ClientHelloFingerprint {
     /** Bounds the work for a connection that is not admitted yet. */
     private static final int MAX_SUITE_COUNT = 128;
 
+    /** Covers a session id of 32 bytes, which is the protocol's maximum. */
+    public static final int MAX_INPUT_BYTES = SESSION_ID_OFFSET + 1 + 32 + 2 + 2 * MAX_SUITE_COUNT;
+
     private ClientHelloFingerprint() {}
 
     /** Returns empty unless {@code input} starts with a ClientHello up to its last cipher suite. Consumes nothing. */

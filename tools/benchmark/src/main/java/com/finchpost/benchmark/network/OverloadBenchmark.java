@@ -48,7 +48,7 @@ public final class OverloadBenchmark {
     private static final int CALIBRATION_WARMUP_SECONDS = 30;
     private static final int CALIBRATION_CLIENT_COUNT = 200;
 
-    /** High enough for the mirrors to compile their code, which would otherwise take most of the shared processor. */
+    /** High enough for the mirrors to compile their code and fill their caches before their capacity is measured. */
     private static final double CALIBRATION_WARMUP_RATE = 2_000;
 
     private static final double CALIBRATION_ARRIVAL_RATE = 1_000;
