@@ -15,6 +15,7 @@ import io.netty.channel.ChannelInboundHandlerAdapter;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -25,18 +26,17 @@ import javax.net.ssl.SSLContext;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 @Tag("integration")
 class ConnectionAdmissionTest extends ServerFixture {
     private static final String CONNECTIONS = "finchpost_http_connections";
 
-    @ParameterizedTest
-    @CsvSource({"30,1000", "100,6000"})
-    void saturatedEventLoopAnswersOrRefusesInTime(int readMillis, int timeoutMillis) throws Exception {
-        // Stands for the cost of a handshake. All 200 would take at least three times the timeout.
-        HttpServer server = startServer(ServerConfig.ofLoopback(0), createSlowRuntime(readMillis));
+    /** {@code ProcessorSchedulerTest} has the same burst with a limit of 1 s, on a simulated clock. */
+    @Test
+    void saturatedEventLoopAnswersOrRefusesInTime() throws Exception {
+        // Stands for the cost of a handshake. All 200 would take 20 s.
+        HttpServer server = startServer(ServerConfig.ofLoopback(0), createSlowRuntime(100));
 
         // Loads the classes of both sides.
         assertThat(sendGet(createBrowserTransport("127.0.0.2"), server, "/hello")
@@ -45,8 +45,7 @@ class ConnectionAdmissionTest extends ServerFixture {
                 .isEqualTo(200);
         var outcomes = Stream.generate(this::createTransport).limit(200).toList().stream()
                 .map(transport -> transport
-                        .send(HttpRequest.get(server.getLocalUrl() + "/hello")
-                                .withTimeout(Duration.ofMillis(timeoutMillis)))
+                        .send(HttpRequest.get(server.getLocalUrl() + "/hello").withTimeout(Duration.ofSeconds(6)))
                         .handle((_, failure) -> failure instanceof TransportException e
                                 ? e.getReason().name()
                                 : "ANSWERED"))
@@ -56,6 +55,32 @@ class ConnectionAdmissionTest extends ServerFixture {
                 .extracting(CompletableFuture::join)
                 .contains("ANSWERED")
                 .doesNotContain("TIMEOUT");
+    }
+
+    /** A dropped SYN would delay its client by 1 s. */
+    @Test
+    void burstOfConnectionsIsEstablishedWhileTheEventLoopIsBusy() throws Exception {
+        NodeRuntime busyRuntime = closeAfterTest(NodeRuntime.create(EventLoops.create(1)));
+        HttpServer server = startServer(ServerConfig.ofLoopback(0), busyRuntime);
+        var blockedLoop = new CompletableFuture<Boolean>();
+        var burstEnd = new CompletableFuture<Boolean>();
+        busyRuntime.getScheduler().execute(() -> {
+            blockedLoop.complete(true);
+            burstEnd.join();
+        });
+        blockedLoop.join();
+        List<Socket> sockets = new ArrayList<>();
+        try {
+            for (int index = 0; index < 200; index++) {
+                sockets.add(closeAfterTest(new Socket()));
+                sockets.getLast()
+                        .connect(new InetSocketAddress(InetAddress.getLoopbackAddress(), server.getPort()), (int)
+                                TIMEOUT.toMillis());
+            }
+        } finally {
+            burstEnd.complete(true);
+        }
+        assertHelloIsServed(sockets.getLast());
     }
 
     @Test

@@ -5,6 +5,8 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
+import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.IntSupplier;
 import java.util.stream.IntStream;
@@ -116,6 +118,23 @@ class ProcessorSchedulerTest {
         assertThat(clients.timelyCount).isGreaterThan(clients.offeredCount * 99 / 100);
         assertThat(scrapers.timelyCount).isEqualTo(scrapers.offeredCount);
         assertThat(handshakes.maxWaitNanos).isLessThan(SECONDS.toNanos(1));
+    }
+
+    @Test
+    void burstOfSlowHandshakesIsAnsweredOrRefusedWithinASecond() {
+        List<Boolean> decisions = new ArrayList<>();
+        AdmissionListener listener = admitted -> {
+            nowNanos += admitted ? MILLISECONDS.toNanos(30) : 0;
+            assertThat(nowNanos).isLessThan(SECONDS.toNanos(1));
+            decisions.add(admitted);
+        };
+        for (int index = 0; index < 200; index++) {
+            if (scheduler.submitWork(new Ticket(ServiceClass.HANDSHAKE, 0, index, false), listener, nowNanos)) {
+                listener.onDecision(true);
+            }
+        }
+        runLoop(2);
+        assertThat(decisions).hasSize(200).contains(true);
     }
 
     @Test
