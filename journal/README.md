@@ -9,6 +9,7 @@ that time; [docs/performance.md](../docs/performance.md) has the current ones. [
 - [Measuring a browser's lookup with Java clients](browser-model.md)
 - [Measuring the p99 in real browsers](browser-benchmark.md)
 - [A region prior from the time zone](region-prior.md)
+- [Private lookups](private-lookups.md)
 - [The simulator runs the real scheduler, against a finite origin](simulated-scheduler.md)
 - [One health table per client](health-table.md)
 - [One client policy](client-policy.md)

@@ -83,7 +83,7 @@ final class DemoScenario {
             CompanyPage page =
                     printPage(client.lookupCompany(company, SHOWN_REVIEW_COUNT).join());
             output.printf(
-                    "%s relayed it encrypted. Another operator's mirror answered, without seeing this client.%n",
+                    "%s relayed it encrypted. Another operator's mirror decrypted and answered it.%n",
                     page.servedBy().id());
         }
     }
