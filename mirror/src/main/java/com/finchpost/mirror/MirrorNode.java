@@ -15,6 +15,7 @@ import com.finchpost.mirror.peer.PeerTable;
 import com.finchpost.mirror.peer.Scheduler;
 import com.finchpost.mirror.status.MirrorStatus;
 import com.finchpost.mirror.status.StatusService;
+import com.finchpost.mirror.storage.BackgroundThreads;
 import com.finchpost.mirror.storage.MirrorStore;
 import com.finchpost.mirror.storage.PageFileBudget;
 import com.finchpost.mirror.storage.ShardOwnership;
@@ -45,7 +46,6 @@ import com.finchpost.store.MerkleStore;
 import com.finchpost.transport.HttpTransport;
 import com.google.common.collect.Lists;
 import com.google.common.io.Closer;
-import com.google.common.util.concurrent.MoreExecutors;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
@@ -56,6 +56,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.Executor;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
@@ -130,13 +131,11 @@ public final class MirrorNode implements AutoCloseable {
         var gateways = new GatewayTable(peers, transport, clock);
         Gateway.registerRoute(server, GatewaySecret.derive(key), exclusions, gateways);
         Relay.registerRoute(server, gateways, transport);
-        // One batch at a time, so that lookups find a free disk thread.
-        var batchSender = new BatchSender(
-                holders,
-                transport,
-                MoreExecutors.newSequentialExecutor(runtime.getDiskExecutor()),
-                server.getMetrics());
-        resources.register(ReplicaEndpoints.registerRefresh(server, runtime, replica, sections, batchSender)::close);
+        // Each version's refreshes arrive as a burst, which lookups must not queue behind (journal/full-fleet.md).
+        Executor refreshExecutor = BackgroundThreads.createExecutor("refresh");
+        var batchSender = new BatchSender(holders, transport, refreshExecutor, server.getMetrics());
+        resources.register(ReplicaEndpoints.registerRefresh(
+                server, runtime, replica, sections, batchSender, refreshExecutor)::close);
 
         var ownership = new ShardOwnership(Path.of(config.dataDirectory()), config.diskQuotaBytes(), store);
         var sink = new StoreSink(replica, store, directory, ownership);

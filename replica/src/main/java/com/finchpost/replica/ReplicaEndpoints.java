@@ -32,6 +32,7 @@ import com.finchpost.server.TrafficClass;
 import com.finchpost.server.admission.MemoryBudget;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import java.util.Set;
+import java.util.concurrent.Executor;
 import java.util.function.Supplier;
 
 /** Registers the routes that every node serves from its {@link Replica}, except the feed. */
@@ -111,9 +112,14 @@ public final class ReplicaEndpoints {
         return sections;
     }
 
-    /** Serves batches of differences, and starts to request them from {@code source}. Origin nodes do neither. */
+    /** Serves batches of differences, and starts to request them from {@code source} on {@code executor}. Origin nodes do neither. */
     public static Refresher registerRefresh(
-            HttpServer server, NodeRuntime runtime, Replica replica, SectionLoader sections, RefreshSource source) {
+            HttpServer server,
+            NodeRuntime runtime,
+            Replica replica,
+            SectionLoader sections,
+            RefreshSource source,
+            Executor executor) {
         server.getRouter()
                 .post(
                         SectionBatch.PATH,
@@ -121,8 +127,7 @@ public final class ReplicaEndpoints {
                         SectionBatch.MAX_REQUEST_BYTES,
                         new SectionBatchHandler(
                                 replica, new SectionHandler(replica, sections), runtime.getScheduler()));
-        Refresher refresher =
-                Refresher.start(replica, sections, source, runtime.getDiskExecutor(), server.getMetrics());
+        Refresher refresher = Refresher.start(replica, sections, source, executor, server.getMetrics());
         // Refreshing saves round trips but no bytes.
         if (server.getMonthlyTraffic().getCapBytes().isPresent()) {
             refresher.close();

@@ -10,11 +10,15 @@ import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Set;
+import java.util.concurrent.Executor;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Lowers the scheduling priority of native threads, which Java's thread priorities do not reach. */
-final class BackgroundThreads {
+/** Lets lookups preempt the work for which no client waits. Java's thread priorities have no effect on Linux. */
+public final class BackgroundThreads {
     /**
      * The optimising compiler and RocksDB's compaction, as Linux truncates their names. The first-tier compiler keeps
      * its priority, or a busy mirror would stay interpreted; see journal/small-mirror.md.
@@ -28,6 +32,27 @@ final class BackgroundThreads {
     private static final int PRIO_PROCESS = 0;
 
     private BackgroundThreads() {}
+
+    /** Returns whether background work and lookups must share a processor. */
+    static boolean isProcessorShared() {
+        return Runtime.getRuntime().availableProcessors() == 1;
+    }
+
+    /** Returns one thread, which ends while idle. {@code threadName} has at most 15 characters, as in Linux. */
+    public static Executor createExecutor(String threadName) {
+        return new ThreadPoolExecutor(
+                0,
+                1,
+                1,
+                TimeUnit.MINUTES,
+                new LinkedBlockingQueue<>(),
+                worker -> Thread.ofPlatform().name(threadName).daemon().unstarted(() -> {
+                    if (isProcessorShared()) {
+                        lowerPriority(Set.of(threadName));
+                    }
+                    worker.run();
+                }));
+    }
 
     /** Applies {@link #NICE_VALUE} to this process's current threads of {@code threadNames}. */
     @SuppressWarnings("restricted")

@@ -115,7 +115,8 @@ public record TestMirror(
                         runtime,
                         replica,
                         sections,
-                        new BatchSender(holders, transport, runtime.getExecutor(), metrics)),
+                        new BatchSender(holders, transport, runtime.getExecutor(), metrics),
+                        runtime.getDiskExecutor()),
                 cache);
         mirror.setOwnedShards(shards);
         return mirror;
