@@ -50,7 +50,9 @@ def assign_hosts(plan: Json, mirrors: list[Json]) -> list[Json]:
         host_count = -(-len(running_ids) // mirrors_per_host)
         for index in range(host_count):
             node_ids = running_ids[index::host_count]
-            add_host(f"mirrors-{region}", region, len(node_ids), node_ids, offline_ids[index::host_count])
+            # The extra core is for the network's tunnel, which a volunteer does not have.
+            core_count = mirrors_per_host + (mirrors_per_host > 1)
+            add_host(f"mirrors-{region}", region, core_count, node_ids, offline_ids[index::host_count])
     for region, host_count in zip(regions, plan["load_hosts_per_region"], strict=True):
         for _ in range(host_count):
             add_host("load", region, plan["load_cores"])
