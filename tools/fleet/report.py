@@ -18,7 +18,9 @@ from waits import summarize_waits
 MAX_LOAD_HOST_BUSY_SHARE = 0.8
 MAX_GENERATOR_DELAY_MILLIS = 5
 MIN_LISTED_CAUSE_SHARE = 0.02
-REGIONAL_FIGURES = ("lookups_per_second", "success_ratio", "p50_ms", "p99_ms", "worst_10s_p99_ms", "shield_share")
+# A virtual machine that waits longer for its processors delays its clients, whatever the fleet does.
+MAX_UNDISTURBED_STEAL_SHARE = 0.1
+SUBSET_FIGURES = ("lookups_per_second", "success_ratio", "p50_ms", "p99_ms", "worst_10s_p99_ms", "shield_share")
 
 
 def read_json_lines(path: Path) -> list[Json]:
@@ -26,9 +28,9 @@ def read_json_lines(path: Path) -> list[Json]:
         return [json.loads(line) for line in lines]
 
 
-def read_region(path: Path) -> str:
-    """Returns the region of the host that wrote `path`."""
-    return str(read_json(path.with_name("host.json"))["region"])
+def read_host(path: Path) -> Json:
+    """Returns the host that wrote `path`."""
+    return dict(read_json(path.with_name("host.json")))
 
 
 class RunOutputs:
@@ -47,13 +49,10 @@ class RunOutputs:
             raise ValueError(
                 f"the directories have {len(self.reader_files)} read-*.gz files; expected {expected_count}"
             )
-        self.hosts = [
-            read_json(path.with_name("host.json")) | read_json_lines(path)[0]
-            for path in self.list_files("samples.json.gz")
-        ]
+        self.hosts = [read_host(path) | read_json_lines(path)[0] for path in self.list_files("samples.json.gz")]
         self.traces: list[Json] = []
         for path in self.list_files("trace-*.gz"):
-            location = {"region": read_region(path)}
+            location = {"region": read_host(path)["region"], "host_index": read_host(path)["index"]}
             self.traces += [trace | location for trace in read_json_lines(path)]
         self.browser_lookups = [lookup for path in self.list_files("browser.jsonl") for lookup in read_json_lines(path)]
 
@@ -72,11 +71,21 @@ class RunOutputs:
 
     def summarize_phase(self, phase: Json, timeline: list[Json]) -> Json:
         seconds = range(self.run["start_at"] + phase["measured_from"], self.run["start_at"] + phase["end"])
-        interval = (f"--from={seconds.start}", f"--to={seconds.stop}")
+        interval = ("--unchecked", f"--from={seconds.start}", f"--to={seconds.stop}")
         figures, _ = self.run_load_report(self.reader_files, *interval)
-        first_region_files = [path for path in self.reader_files if read_region(path) == "region-0"]
-        first_region, _ = self.run_load_report(first_region_files, *interval)
-        figures |= {f"first_region_{name}": first_region[name] for name in REGIONAL_FIGURES}
+        undisturbed_hosts = {
+            host["index"]
+            for host in self.hosts
+            if summarize_hosts([host], phase)[0]["steal"] <= MAX_UNDISTURBED_STEAL_SHARE
+        }
+        subsets = {
+            "first_region": [path for path in self.reader_files if read_host(path)["region"] == "region-0"],
+            "undisturbed": [path for path in self.reader_files if read_host(path)["index"] in undisturbed_hosts],
+        }
+        for subset_name, files in subsets.items():
+            if files:
+                subset, _ = self.run_load_report(files, *interval)
+                figures |= {f"{subset_name}_{name}": subset[name] for name in SUBSET_FIGURES}
         delays = [second["generator_delay_millis"] for second in timeline if second["second"] in seconds]
         figures["generator_delay_ms"] = statistics.mean(delays) / len(self.reader_files)
         figures |= summarize_nodes(self.hosts, self.plan["nodes"], phase) | self.summarize_browsers(seconds)
@@ -84,7 +93,11 @@ class RunOutputs:
         figures["generators_saturated"] = figures["generator_delay_ms"] > MAX_GENERATOR_DELAY_MILLIS or any(
             row["hosts"].startswith("load") and row["busy_p100"] > MAX_LOAD_HOST_BUSY_SHARE for row in hosts
         )
-        traces = [trace for trace in self.traces if trace["started_at"] // 1000 in seconds]
+        traces = [
+            trace
+            for trace in self.traces
+            if trace["started_at"] // 1000 in seconds and trace["host_index"] in undisturbed_hosts
+        ]
         node_by_address = {urlsplit(node["url"]).netloc: node for node in self.plan["nodes"]}
         return {"name": phase["name"], "figures": figures, "hosts": hosts} | summarize_waits(traces, node_by_address)
 

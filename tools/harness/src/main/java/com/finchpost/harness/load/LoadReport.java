@@ -1,6 +1,7 @@
 package com.finchpost.harness.load;
 
 import static com.google.common.base.Preconditions.checkArgument;
+import static java.util.Objects.requireNonNull;
 
 import com.finchpost.harness.data.Dataset;
 import com.finchpost.harness.load.check.AnswerChecker;
@@ -16,6 +17,7 @@ import java.util.TreeMap;
 import java.util.function.ToDoubleFunction;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** The merged and checked results of any number of readers and writers. */
 public final class LoadReport {
@@ -35,10 +37,16 @@ public final class LoadReport {
     private final long countedWrongAnswers;
     private final long toSecond;
     private final Map<String, Long> failureCounts = new HashMap<>();
-    private final AnswerChecker.Verdict verdict;
+    /** Null if the answers were not checked. */
+    private final AnswerChecker.@Nullable Verdict verdict;
 
     /** Checks the answers. {@code results} must include every writer that the network has had since its import. */
     public LoadReport(List<LoadResult> results) {
+        this(results, true);
+    }
+
+    /** Without {@code checksAnswers}, which takes most of the time, the report has no figure about wrong answers. */
+    public LoadReport(List<LoadResult> results, boolean checksAnswers) {
         List<Dataset> datasets =
                 results.stream().map(LoadResult::dataset).distinct().toList();
         checkArgument(datasets.size() == 1, "the results must have one dataset, but have %s", datasets);
@@ -55,12 +63,14 @@ public final class LoadReport {
         toSecond = Long.MAX_VALUE;
         total = mergeSeconds(Long.MIN_VALUE, Long.MAX_VALUE);
         countedWrongAnswers = total.getCount(LoadCounter.WRONG_ANSWERS);
-        verdict = AnswerChecker.checkAnswers(
-                datasets.getFirst(),
-                edits,
-                results.stream()
-                        .flatMap(result -> Stream.ofNullable(result.answers()))
-                        .toList());
+        verdict = !checksAnswers
+                ? null
+                : AnswerChecker.checkAnswers(
+                        datasets.getFirst(),
+                        edits,
+                        results.stream()
+                                .flatMap(result -> Stream.ofNullable(result.answers()))
+                                .toList());
     }
 
     private LoadReport(LoadReport whole, long fromSecond, long toSecond) {
@@ -85,7 +95,7 @@ public final class LoadReport {
 
     /** Returns the number of wrong answers. Identical wrong pages seen by one generator count once. */
     public long countWrongAnswers() {
-        return countedWrongAnswers + verdict.mismatches().size();
+        return countedWrongAnswers + listMismatches().size();
     }
 
     /** Describes the ten most frequent causes of failed attempts. */
@@ -103,7 +113,7 @@ public final class LoadReport {
     }
 
     public List<String> listMismatches() {
-        return verdict.mismatches();
+        return requireNonNull(verdict, "the answers were not checked").mismatches();
     }
 
     /** Returns the edits that ended in the measured seconds, or all of them if there are no reads. */
@@ -118,10 +128,12 @@ public final class LoadReport {
         long lookupCount = total.countLookups(ClientClass.values());
         Figures figures = new Figures()
                 .putCount("lookups", lookupCount)
-                .putRounded("lookups_per_second", (double) lookupCount / seconds.size())
-                .putCount("wrong_answers", countWrongAnswers())
-                .putCount("unchecked_companies", verdict.uncheckedCompanyCount())
-                .putExact("success_ratio", 1 - total.computePerLookup(LoadCounter.FAILED_LOOKUPS));
+                .putRounded("lookups_per_second", (double) lookupCount / seconds.size());
+        if (verdict != null) {
+            figures.putCount("wrong_answers", countWrongAnswers())
+                    .putCount("unchecked_companies", verdict.uncheckedCompanyCount());
+        }
+        figures.putExact("success_ratio", 1 - total.computePerLookup(LoadCounter.FAILED_LOOKUPS));
         putWaits(figures, total);
         figures.putRounded("p999_ms", total.computeWaitMillis(99.9, ClientClass.values()))
                 .putRounded(

@@ -35,6 +35,11 @@ final class LoadReportCommand implements Callable<Integer> {
     @Option(names = "--to", paramLabel = "UNIX_SECONDS", description = "The first second to leave out.")
     private long toSecond = Long.MAX_VALUE;
 
+    @Option(
+            names = "--unchecked",
+            description = "Print only waits and costs, for results that an earlier report has checked.")
+    private boolean unchecked;
+
     @Parameters(
             arity = "1..*",
             paramLabel = "FILE",
@@ -47,7 +52,11 @@ final class LoadReportCommand implements Callable<Integer> {
         for (Path file : resultFiles) {
             results.add(LoadResult.readFile(file));
         }
-        LoadReport report = new LoadReport(results).selectSeconds(fromSecond, toSecond);
+        LoadReport report = new LoadReport(results, !unchecked).selectSeconds(fromSecond, toSecond);
+        if (unchecked) {
+            spec.commandLine().getOut().println(report.summarize().format(json));
+            return 0;
+        }
         if (report.countWrongAnswers() > 0
                 && results.stream().allMatch(result -> result.edits().isEmpty())) {
             spec.commandLine().getErr().println("No writer's result was given, so every edited page counts as wrong.");
