@@ -61,3 +61,8 @@ Hedged: 1, -94, 149, -84, 379 and **1529** ms, with no bypass. Hedging was adopt
 
 **An outage never ended.** Roots were to wait again once the archive held every released version. With a root delay below the archiver's latency it
 never does. They now wait again when it is under 2 s behind.
+
+**The stall was a queue.** A trace of 170 versions showed transfers of 0.7 s on average, for a version each second, on the one to four connections that the throughput
+probes chose. Three slow ones in a row took 1.7, 1.5 and 2.4 s, each with the backlog of the last. The archiver is a single client, so its log transfers now
+start at 16 connections, which also spares a catch-up its ramp-up. The three worst versions were 1.9, 0.9 and 0.7 s later than the usual 2.1 s before, and 0.1 s at most afterwards
+(one run of 170 s each, busy machine).

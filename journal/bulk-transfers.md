@@ -88,5 +88,24 @@ A host whose default is BBR keeps it.
 [transfers.md](../docs/performance/transfers.md) has three runs on pinned cores. Repair stayed at 18.4, 16.5 and 18.3 Mbit/s, so competing work was not its limit.
 
 The next guess was the ramp-up: each connection limit takes 1.5 s, and after one failed probe at 4 or 16 connections, no higher limit is tried for over 32 s.
-`experiments/bulk-probe-schedule/separate-probe-schedules.patch` (for `2fa48ca9`) skips limits and repeats that probe after 2 s. Beside those runs it repaired at
-16.6, 13.9 and 18.2 Mbit/s, which is no gain, so it was not adopted. Repair's bottleneck is still unknown.
+A schedule that skips limits and repeats that probe after 2 s repaired at 16.6, 13.9 and 18.2 Mbit/s, which is no gain. It became one of the changes below.
+
+## Repair's three limits
+
+A trace of each request showed why no single change had helped. Of 30 s, the ramp-up took 6. Then twelve steps of 200 KB took 0.9 s each, of which
+two round trips only compare fingerprints: 22 Mbit/s by Little's law, on connections that could carry 45. And every 8 s the time slice let all steps end, for a second at half the rate.
+
+The same 63 MB, on a busy machine, in Mbit/s:
+
+| Changes | Runs |
+|---|---|
+| None | 16.5, 11.4 |
+| Probes that skip limits and are repeated soon | 15.6, 15.3, 14.0 |
+| Those, and a slice of 30 s | 14.7 |
+| Those probes, and up to 24 steps | 17.4 |
+| All three | 24.3 |
+| Also a second sample before a higher limit is rejected | 24.4, 25.6, 24.5 |
+
+With more steps a drain costs more, and with a longer slice the steps are the limit, so only both together gain. The second sample is for the runs in which
+a probe failed because the new connections had not finished their handshakes. Steps beyond twelve start only while steps take under 1.5 s, since 24 responses would time out
+on a full link of 5 Mbit/s. The origin still gets at most twelve. What remains is 5 s of ramp-up and 3 s of small last steps; between them the rate is 40 Mbit/s.
