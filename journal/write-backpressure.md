@@ -64,3 +64,14 @@ against 900 to 3,900 edits on cold ones; a p99 of 3 s over 90 s allows 2,700. Si
 
 The peak rate was 31,350, 35,310 and 31,110 edits/s, against 41,700 to 49,700 at `cdf5c168`, and the CPU per edit 415 µs against 312. The two were not measured alternately, and
 backpressure, pipelined replication and write guards all lie between them, so the cause is not established.
+
+## The step from idle
+
+Compilation was only a part of that miss. In a trace of each entry, the cold writer and node took 1 s to the first proposal. The window then needed four round trips of 0.4 to 0.6 s
+to grow from 256 KiB, the backlog drained at 2.9 s, and its seal came up to 1 s later. The first requests also exceeded the window, so their remainders queued again at the back.
+
+The window now starts at 1 MiB. On an idle machine the p99 at 3,000 edits/s was 2154, 2648 and 2914 ms. Runs of 12 s on a busy one did not separate the two sizes: 0, 900 and 6,300 edits over 3 s,
+against 1,800, 900 and 300. With a load average of 100 the p99 was 98 s, so the nodes need their processors.
+
+A plain increase failed `ProposalQueueTest` at 50 KB/s, where the lower bound returned every 30 s. So a late commit keeps it at 256 KiB for an hour, and at 64 KiB while the
+window stays over half full. The price is that a node's first overload queues 1 MiB, which exceeds 5 s below 2 Mbit/s.
