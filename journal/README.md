@@ -57,6 +57,7 @@ that time; [docs/performance.md](../docs/performance.md) has the current ones. [
 - [A mirror's disk writes](disk-writes.md)
 - [A small mirror in a fleet](small-mirror.md)
 - [One small mirror at 60M records](full-scale-mirror.md)
+- [The cost of seeding a mirror](seeding.md)
 
 ## Data and formats
 

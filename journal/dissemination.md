@@ -191,3 +191,19 @@ a real mirror does not notice 16 requests a second.
 
 **Wrong guess: any isolated mirror shows it.** A scan that finds a candidate spends the subscription budget, which limits the scans. Only those that find none were unbounded. So a real mirror with 14,000 seeds and no shards
 (`isolated_mirror.py`) used 2.8 to 3.6% of a core before, and 2.7 to 4.5% after. No whole mirror was measured with a signed directory of that size.
+
+## Twelve copies at 18 edits/s
+
+With 160 mirrors and 8 shields, the origin sent 12.1 to 12.5 copies. **Wrong guess: the shields.** A log of each response showed that they took almost no fallback.
+
+| Copies, in one run | |
+|---|--:|
+| Slots | 6.0 |
+| One faulty mirror, which fetched every topic from each of the five nodes | 4.8 |
+| Announcements to the holders of shard slots | 1.1 |
+| Other announcements | 0.5 |
+
+The stream was 12 kB/s, so each node's minimum budget of 64 KiB/s allowed five copies by itself. Honest mirrors need that minimum to catch up, and the origin cannot tell who is behind. It now sends a mirror only its own topics. A shard's slot holder,
+whose deltas are pushed, polls again only when one is late. Together they gave **8.6 copies against 12.8**, with edits visible after 2.6 s in both; one run each, with 100 lookups/s on 18 busy cores. They were not measured apart.
+
+Each further greedy mirror still costs its own topics once per node, or more if it repeats requests, up to that minimum budget. At 300 edits/s the minimum is 2.4 copies in all, and so within the bound.

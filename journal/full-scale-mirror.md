@@ -52,3 +52,36 @@ The local share was above 65% from 500,000 lookups at the latest, so the alterna
 
 - At one share, the limit of two refreshes per repeated read allows 178 a second, of about 200 that are due. A higher limit also raises the CPU time in an edit burst.
 - The heap grows to all its 256 MiB, for 115 MiB of live objects. A smaller one would meet the memory target, with more full collections. They take 250 ms, and come about once a minute already.
+
+## Where the time goes, with derived records
+
+A third pass imported all 60M records with their rating indexes: 49.8 GB. One run per row, on a 32-core machine at a load average of 40 to 90. The limits are calculated.
+
+**Import,** with 6 workers, and the generator on 3 more processors. Shares are of the workers' time, from the scheduler's counters.
+
+| Phase | Half; 90%; all of the records, s | Limit, s | Computing | Waiting for a processor | Other waiting |
+|---|---|---|--:|--:|---|
+| Parse, sort, spill 84 GB | 270; 461; 514 | 61 | 44% | 6% | 50%, for input: the generator used 2.6 of its 3 processors |
+| Check each company | All: 91 | 12 | 87% | 4% | 9%, disk and collector |
+| Merge, index, hash, write | 173; 285; 314 | 115 | 87% | 5% | 8%, disk and collector |
+| All | **924** (target 1,800) | 188 | | | |
+
+The limits divide by 6: parsing and hashing at 1 and 1.5 GB/s, decompression at 1.2 GB/s, and zstd at 300 MB/s for spills and 150 MB/s for the store's small blocks. There is no long tail: all workers were busy until 8 s before the end.
+The import is five times its limit and half of its target, and happens once, so it was left alone.
+
+**Seeding** a shard of 2.2 GB: half of the buckets after 97 s, 90% after 244 s and all after 302 s, on 1.4 processors. The tail is probably the largest buckets and the growing compactions. On a small mirror, the link's limit is
+450 s, and the 426 CPU-seconds fit within it. [seeding.md](seeding.md) divides them.
+
+**Lookups** at 134 a second on one core, with the page cache held at 3.25 GiB for 5.9 GB of files. The origin stood in for the other holders, on loopback without a link limit.
+
+| Run | Local | p50; p99, ms | Core | `RssAnon`, MiB | Writes, GB/day |
+|---|--:|---|--:|--:|--:|
+| Two mirrors at once, browsers, empty page files, no holder's load, 110 s | 47% | 8.6; 46 | 48% | 377, 389 | 66, 70 |
+| One, browsers, a page file that is full of other queries, 300 s | 33 to 45% | 9.3; **2,214** | 51% | 456 | 24 to 43 |
+| One, Java clients, warm page file, 180 s | 66, then **69%** | 5.9; 63 | 50% | 447 | 28 to 32 |
+
+No lookup of these 93,873 failed or was wrong. In the third run the disk threads used 44 CPU-seconds, the event loop 28, the collector 9 and applying versions 8. The event loop also waited 41 s for the core, behind the others,
+and the disk read only 1.8 MB/s. **So the mirror waits for its own core, not for its disk.** Against the 60 ms of a forwarded lookup's round trips, that adds a tenth at the median, and doubles them at the p99. The warm-up had reached 73%; a minute without reads then left outdated entries, which were still being replaced.
+
+The second run was a mistake: the warm-up had used the Java clients' query, and the browsers' has another key. It shows what a changed query costs a fleet. Its p99 is one stall of a few seconds, in which the mirror refused
+lookups for "too many pending section loads". The origin's write p99 was 5 to 10 s in all three runs. It shared saturated cores and a disk with other work, but the cause of neither was established.
