@@ -112,6 +112,75 @@ paths:
         '200': {$ref: '#/components/responses/Text'}
         4XX: {$ref: '#/components/responses/Refused'}
         5XX: {$ref: '#/components/responses/Unavailable'}
+  /log/checkpoint:
+    get:
+      operationId: getNewestCheckpoint
+      tags: [origin, mirror]
+      summary: The checkpoint of the newest log of roots (root-log.md)
+      responses:
+        '200': {$ref: '#/components/responses/Text'}
+        4XX: {$ref: '#/components/responses/Refused'}
+        5XX: {$ref: '#/components/responses/Unavailable'}
+  /log/{epoch}/checkpoint:
+    get:
+      operationId: getCheckpoint
+      tags: [origin, mirror]
+      summary: The cosigned checkpoint of one key epoch's log
+      parameters:
+        - {name: epoch, in: path, required: true, schema: {type: integer}}
+      responses:
+        '200': {$ref: '#/components/responses/Text'}
+        4XX: {$ref: '#/components/responses/Refused'}
+        5XX: {$ref: '#/components/responses/Unavailable'}
+  /log/{epoch}/tile/{path+}:
+    get:
+      operationId: getTile
+      tags: [origin, mirror]
+      summary: A tile or entry bundle of c2sp.org/tlog-tiles
+      parameters:
+        - {name: epoch, in: path, required: true, schema: {type: integer}}
+        - {name: path+, in: path, required: true, description: "The rest of the path, with its slashes, such as 0/x001/234.p/8", schema: {type: string}}
+      responses:
+        '200': {$ref: '#/components/responses/Binary'}
+        4XX: {$ref: '#/components/responses/Refused'}
+        5XX: {$ref: '#/components/responses/Unavailable'}
+  /v1/log-proof:
+    get:
+      operationId: getLogProof
+      tags: [origin, mirror]
+      summary: The entries of up to 64 versions, with their proof (protocol.md)
+      parameters:
+        - {name: q, in: query, required: true, description: A log query, schema: {$ref: '#/components/schemas/Base64Url'}}
+      responses:
+        '200': {$ref: '#/components/responses/Binary'}
+        4XX: {$ref: '#/components/responses/Refused'}
+        5XX: {$ref: '#/components/responses/Unavailable'}
+  /v1/log-entries:
+    get:
+      operationId: getLogEntries
+      tags: [origin, mirror]
+      summary: The endorsement of the checkpoint, and a proof of the entries from size - 1 to before size + 256
+      parameters:
+        - {name: epoch, in: query, required: true, schema: {type: integer}}
+        - {name: size, in: query, required: true, description: The entries that the requester has, schema: {type: integer}}
+        - {name: cosignatures, in: query, description: The cosignatures on its checkpoint, schema: {type: integer, default: 0}}
+      responses:
+        '200': {$ref: '#/components/responses/Binary'}
+        '204': {description: The node has nothing newer}
+        4XX: {$ref: '#/components/responses/Refused'}
+        5XX: {$ref: '#/components/responses/Unavailable'}
+  /v1/log-fork:
+    get:
+      operationId: getLogFork
+      tags: [mirror]
+      summary: Evidence of two histories in the log, for finchpost verify
+      responses:
+        '200':
+          description: The evidence
+          content: {application/json: {schema: {type: object}}}
+        '204': {description: The mirror has seen no fork}
+        4XX: {$ref: '#/components/responses/Refused'}
+        5XX: {$ref: '#/components/responses/Unavailable'}
   /v1/delegation:
     get:
       operationId: getDelegation

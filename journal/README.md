@@ -81,6 +81,7 @@ that time; [docs/performance.md](../docs/performance.md) has the current ones. [
 - [Moderators' mistakes, reading back, and erasure](moderation.md)
 - [The takedown guard is on by default](guard-by-default.md)
 - [Key rotation and restore](keys-and-restore.md)
+- [A public log of roots](root-log.md)
 - [The archive](archive.md)
 - [Restoring from the archive](restore-from-archive.md)
 - [Undoing a bulk mistake](revert.md)

@@ -289,6 +289,22 @@ tests:
         eval_time: 15s
         exp_samples: [{value: 1}]
 
+  - name: a witness outage warns after 5 minutes and is no fork, unlike a witness with another history
+    interval: 1m
+    input_series:
+      - {series: 'finchpost_origin_missing_cosignatures', values: 0 1x20}
+      - {series: 'finchpost_origin_conflicting_witnesses', values: 0x9 1x10}
+    promql_expr_test:
+      - expr: count(ALERTS{alertstate="firing", alertname=~"FinchpostWitnessQuorumLost|FinchpostRootLogForked"})
+        eval_time: 5m
+        exp_samples: []
+      - expr: count by (alertname) (ALERTS{alertstate="firing", alertname=~"FinchpostWitnessQuorumLost|FinchpostRootLogForked"})
+        eval_time: 7m
+        exp_samples: [{labels: '{alertname="FinchpostWitnessQuorumLost"}', value: 1}]
+      - expr: count(ALERTS{alertstate="firing", alertname="FinchpostRootLogForked"})
+        eval_time: 10m
+        exp_samples: [{value: 1}]
+
   - name: an archive that stops at 60 s fires 45 s later, but a node that is cut off from it does not
     interval: 15s
     input_series:

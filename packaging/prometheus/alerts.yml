@@ -27,6 +27,18 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: Two different roots were signed for one version. The origin lost writes, or its key is stolen.
+      # A single witness can lie, so 'finchpost monitor' must confirm the second condition.
+      - alert: FinchpostRootLogForked
+        expr: finchpost_root_log_fork_detected == 1 or finchpost_origin_conflicting_witnesses > 0
+        labels: {severity: critical}
+        annotations:
+          summary: A mirror or witness has seen a log of roots that the origin did not produce. Run finchpost monitor.
+      - alert: FinchpostWitnessQuorumLost
+        expr: min(finchpost_origin_missing_cosignatures) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: Too few witnesses cosign the log of roots. Lookups work, but receipts fail and clients repeat their checks.
       # The minimum, because a node that is cut off cannot learn what the archive holds.
       - alert: FinchpostArchiveBehind
         expr: min(finchpost_origin_archive_lag_seconds and on (instance) finchpost_origin_ready == 1) > 2

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import com.finchpost.cli.client.LookupCommand;
+import com.finchpost.cli.client.VerifyCommand;
 import com.finchpost.cli.client.WriteCommand;
 import com.finchpost.cli.dashboard.DashboardCommand;
 import com.finchpost.cli.mirror.MirrorCommand;
@@ -23,6 +24,8 @@ import com.finchpost.cli.operator.OriginCommand;
 import com.finchpost.cli.operator.RestoreCommand;
 import com.finchpost.cli.operator.RevertCommand;
 import com.finchpost.cli.operator.ReviewCommand;
+import com.finchpost.cli.rootlog.MonitorCommand;
+import com.finchpost.cli.rootlog.WitnessCommand;
 import com.finchpost.cli.terminal.PrintingCommand;
 import com.finchpost.cli.terminal.TerminalText;
 import com.finchpost.protocol.Release;
@@ -53,6 +56,9 @@ import picocli.CommandLine.Model.CommandSpec;
 public final class FinchpostCommand {
     private static final List<Class<?>> SUBCOMMANDS = List.of(
             LookupCommand.class,
+            VerifyCommand.class,
+            MonitorCommand.class,
+            WitnessCommand.class,
             WriteCommand.class,
             MirrorCommand.class,
             ShieldCommand.class,
@@ -97,7 +103,7 @@ public final class FinchpostCommand {
                 .setParameterExceptionHandler((exception, _) -> printUsageError(selectUsageError(exception)))
                 .setExecutionExceptionHandler((exception, command, _) -> {
                     command.getErr().println("finchpost: " + TerminalText.escapeLines(describeFailure(exception)));
-                    return 1;
+                    return command.getCommandSpec().exitCodeOnExecutionException();
                 });
     }
 

@@ -152,7 +152,11 @@ public final class AddressLookup {
             }
         }
         return new QueryResult(
-                answer.root(), results.subList(0, query.ranges().size()), answer.servedBy(), answer.timeSource());
+                answer.root(),
+                results.subList(0, query.ranges().size()),
+                answer.servedBy(),
+                answer.timeSource(),
+                answer.encodedAnswer());
     }
 
     private static final class ResolutionChangedException extends IOException {

@@ -8,6 +8,7 @@ import com.finchpost.client.selection.DeviceClock;
 import com.finchpost.client.state.StateFile;
 import com.finchpost.client.time.TimeSource;
 import com.finchpost.protocol.config.RegionPrior;
+import com.finchpost.protocol.rootlog.ForkProof;
 import com.finchpost.transport.HttpTransport;
 import com.google.common.primitives.Ints;
 import java.io.IOException;
@@ -16,6 +17,7 @@ import java.time.Duration;
 import java.time.ZoneId;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -43,6 +45,7 @@ public final class ClientBuilder {
     PolicyParameters parameters = PolicyParameters.DEFAULT;
     Supplier<ZoneId> timeZone = ZoneId::systemDefault;
     LongSupplier skippedMillis = () -> 0;
+    Consumer<ForkProof> forkListener = _ -> {};
 
     ClientBuilder(NetworkProfile network) {
         this.network = network;
@@ -91,6 +94,12 @@ public final class ClientBuilder {
 
     public ClientBuilder listener(AttemptListener newListener) {
         listener = newListener;
+        return this;
+    }
+
+    /** Sets what is called when an accepted root turns out to conflict with the public log. */
+    public ClientBuilder forkListener(Consumer<ForkProof> newListener) {
+        forkListener = newListener;
         return this;
     }
 

@@ -3,6 +3,9 @@ package com.finchpost.client;
 import com.finchpost.client.fetch.NodeFetcher;
 import com.finchpost.client.oblivious.PrivateFetcher;
 import com.finchpost.client.policy.PolicyState;
+import com.finchpost.client.rootlog.LogProofFetcher;
+import com.finchpost.client.rootlog.RootAuditor;
+import com.finchpost.client.rootlog.RootLogStatus;
 import com.finchpost.client.selection.SearchFailedException;
 import com.finchpost.client.selection.Searcher;
 import com.finchpost.client.state.AcceptanceLock;
@@ -15,11 +18,15 @@ import com.finchpost.client.time.KeyEpochMonitor;
 import com.finchpost.client.time.OriginCheck;
 import com.finchpost.client.time.TimeSynchronizer;
 import com.finchpost.protocol.codec.Bytes;
+import com.finchpost.protocol.company.CompanyId;
 import com.finchpost.protocol.config.ClientConfig;
 import com.finchpost.protocol.directory.NodeAddress;
 import com.finchpost.protocol.index.ReviewFilter;
 import com.finchpost.protocol.proof.Query;
+import com.finchpost.protocol.rootlog.LogProof;
+import com.finchpost.protocol.rootlog.Receipt;
 import com.finchpost.protocol.tree.TreeId;
+import com.finchpost.protocol.trust.TrustRoot;
 import com.finchpost.transport.ChannelCustomizer;
 import com.finchpost.transport.EventLoops;
 import com.finchpost.transport.HttpTransport;
@@ -72,6 +79,8 @@ public final class FinchpostClient implements Closeable {
     private final KeyEpochMonitor keyEpochMonitor;
     private final DirectoryMaintenance maintenance;
     private final @Nullable PrivateFetcher privateFetcher;
+    private final LogProofFetcher logFetcher;
+    private final RootAuditor auditor;
 
     FinchpostClient(ClientBuilder options) throws IOException {
         StateFile stateFile = options.statePath == null ? null : StateFile.open(options.statePath);
@@ -131,6 +140,9 @@ public final class FinchpostClient implements Closeable {
                         directoryCache::getDirectory,
                         maintenance::refreshIfDue)
                 : null;
+        logFetcher = new LogProofFetcher(options.network.config(), transport, options.usesPrivateLookups);
+        auditor = new RootAuditor(
+                options.network.config(), logFetcher, trust, hints, timerClock, executor, options.forkListener);
     }
 
     public static ClientBuilder builder(ClientConfig config) {
@@ -202,6 +214,33 @@ public final class FinchpostClient implements Closeable {
         return startSearch(tree, query, Function.identity());
     }
 
+    /**
+     * Looks up the score and the newest reviews stored under {@code company}, and waits up to 90 s until the public log has
+     * their root, with the configured quorum of witnesses.
+     */
+    public CompletableFuture<Receipt> lookupReceipt(String company, int reviewCount) {
+        CompanyId host = CompanyId.parse(company);
+        Query query = Receipt.createQuery(host, reviewCount);
+        return startLookup(() -> {
+            QueryResult result = runSearch(TreeId.DATA, query);
+            List<TrustRoot> trustRoots = logFetcher.fetchTrustRoots(
+                    result.root().header().keyEpoch(), result.servedBy().url());
+            LogProof proof = logFetcher.awaitProof(
+                    result.root(), trustRoots.getLast(), result.servedBy().url());
+            return Receipt.of(host, reviewCount, trustRoots, result.encodedAnswer(), proof);
+        });
+    }
+
+    /** Returns what the background checks against the public log have found. They need configured witnesses. */
+    public RootLogStatus getLogStatus() {
+        return auditor.getStatus();
+    }
+
+    /** Checks all accepted roots against the public log now, instead of within 4 minutes. */
+    public CompletableFuture<RootLogStatus> checkLog() {
+        return startLookup(auditor::checkAllRoots);
+    }
+
     /** Returns the highest version that this client knows to have been accepted, or 0. */
     public long getFloorVersion() {
         return trust.getState().getFloorVersion();
@@ -219,6 +258,7 @@ public final class FinchpostClient implements Closeable {
     private void releaseResources() throws IOException {
         maintenance.awaitTasks(MAINTENANCE_DRAIN_TIMEOUT);
         keyEpochMonitor.awaitCheck();
+        auditor.awaitCheck();
         searcher.closeSearches();
         boolean wasInterrupted = Thread.interrupted();
         executor.shutdownNow();
@@ -295,6 +335,7 @@ public final class FinchpostClient implements Closeable {
         } finally {
             releasePermit.run();
         }
+        auditor.recordRoot(result.root(), result.servedBy());
         maintenance.refreshIfDue(result.servedBy());
         keyEpochMonitor.checkIfDue(
                 result.servedBy(),

@@ -100,7 +100,7 @@ final class QueryTask implements SearchTask<QueryResult>, AutoCloseable {
         VerifiedAnswer answer = pending.getAnswer();
         try {
             if (floorLock.tryAcceptAnswer(answer, pending.getChain(), clock.upperBound())) {
-                var result = new QueryResult(answer.root(), answer.results(), node, clock.source());
+                var result = new QueryResult(answer.root(), answer.results(), node, clock.source(), answer.encoded());
                 accepted = Optional.of(new Accepted<>(result, time.estimateAgeMillis(answer.root())));
                 return;
             }

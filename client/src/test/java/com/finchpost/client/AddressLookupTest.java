@@ -118,6 +118,7 @@ class AddressLookupTest {
                 .toList();
         queries.add(query);
         queryListener.run();
-        return new QueryResult(ROOT, results, new NodeAddress("a", "https://a.example", "europe", 1), TimeSource.PROOF);
+        return new QueryResult(
+                ROOT, results, new NodeAddress("a", "https://a.example", "europe", 1), TimeSource.PROOF, Bytes.EMPTY);
     }
 }

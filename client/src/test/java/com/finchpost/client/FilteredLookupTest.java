@@ -173,7 +173,11 @@ class FilteredLookupTest {
         queryCount++;
         queryListener.run();
         return new QueryResult(
-                ROOT, results, new NodeAddress("mirror", "https://mirror.example", "europe", 1), TimeSource.PROOF);
+                ROOT,
+                results,
+                new NodeAddress("mirror", "https://mirror.example", "europe", 1),
+                TimeSource.PROOF,
+                Bytes.EMPTY);
     }
 
     private RangeResult evaluateRange(KeyRange range) {

@@ -13,6 +13,7 @@ import com.finchpost.mirror.peer.DirectoryTracker;
 import com.finchpost.mirror.peer.HolderTable;
 import com.finchpost.mirror.peer.PeerTable;
 import com.finchpost.mirror.peer.Scheduler;
+import com.finchpost.mirror.rootlog.LogSynchronizer;
 import com.finchpost.mirror.status.MirrorStatus;
 import com.finchpost.mirror.status.StatusService;
 import com.finchpost.mirror.storage.BackgroundThreads;
@@ -172,8 +173,12 @@ public final class MirrorNode implements AutoCloseable {
                 config, key.getVerifierKey(), server, replica, peers, synchronizer, ownership, enroller, time, runtime);
         statusService.registerRoutes();
 
+        var rootLog = new LogSynchronizer(
+                config.resolvePath("root-log"), replica, peers, synchronizer::getStatus, transport, clock);
+        rootLog.registerRoutes(server, runtime.getDiskExecutor());
         server.start();
         synchronizer.start();
+        resources.register(rootLog.start());
         if (config.url() != null) {
             resources.register(Thread.ofVirtual()
                     .start(() -> enroller.updateEntry(

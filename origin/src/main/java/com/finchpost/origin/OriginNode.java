@@ -26,6 +26,7 @@ import com.finchpost.origin.directory.MirrorAuditor;
 import com.finchpost.origin.directory.ShardRebalancer;
 import com.finchpost.origin.directory.ShardSplitter;
 import com.finchpost.origin.feed.OriginFeed;
+import com.finchpost.origin.rootlog.CheckpointPublisher;
 import com.finchpost.origin.state.SealedVersion;
 import com.finchpost.origin.time.ClusterClock;
 import com.finchpost.origin.time.ClusterTime;
@@ -277,6 +278,15 @@ public final class OriginNode implements AutoCloseable {
                 state, publisher.getSignedVersions(), config.getFiles().getBackupDirectory());
         backups.registerRoutes(router, runtime.getExecutor());
         tasks.startTask("backup-cleanup", BACKUP_CLEANUP_INTERVAL, backups::deleteIdleBackups);
+        // The operator has configured the witnesses' URLs, so they may be private.
+        var checkpoints = new CheckpointPublisher(
+                state,
+                secret,
+                config.settings().witnesses(),
+                server.createTransport(config.caCertificate(), AddressPolicy.ALLOW_PRIVATE));
+        checkpoints.registerRoutes(server, runtime.getDiskExecutor());
+        tasks.startTask(
+                "root-log", CheckpointPublisher.computeInterval(config.settings()), checkpoints::publishCheckpoints);
         archive.registerRoutes(router, runtime.getExecutor());
         archive.registerGauges(server.getMetrics(), runtime.getClock());
         ReplicaEndpoints.registerOrigin(

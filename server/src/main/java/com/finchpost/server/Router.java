@@ -90,7 +90,7 @@ public final class Router {
                 .toList();
     }
 
-    /** Returns the route for a request. A literal path takes precedence over templates. */
+    /** Returns the route for a request. A literal path takes precedence over templates. A last {@code {name+}} matches the rest. */
     public @Nullable Match findRoute(String method, String path) {
         Match literal = matchesByPathAndMethod.getOrDefault(path, Map.of()).get(method);
         if (literal != null) {
@@ -116,13 +116,16 @@ public final class Router {
     }
 
     private static @Nullable Map<String, String> matchSegments(List<String> template, List<String> segments) {
-        if (template.size() != segments.size()) {
+        boolean isGreedy = template.getLast().endsWith("+}");
+        if (isGreedy ? template.size() > segments.size() : template.size() != segments.size()) {
             return null;
         }
         Map<String, String> parameters = new HashMap<>();
         for (int index = 0; index < template.size(); index++) {
             String expected = template.get(index);
-            String actual = segments.get(index);
+            String actual = isGreedy && index == template.size() - 1
+                    ? String.join("/", segments.subList(index, segments.size()))
+                    : segments.get(index);
             if (expected.startsWith("{") && !actual.isEmpty()) {
                 parameters.put(expected.substring(1, expected.length() - 1), actual);
             } else if (!expected.equals(actual)) {

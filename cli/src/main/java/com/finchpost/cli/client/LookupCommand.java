@@ -18,6 +18,7 @@ import com.finchpost.client.selection.AttemptListener;
 import com.finchpost.client.time.TimeSource;
 import com.finchpost.files.JsonFiles;
 import com.finchpost.protocol.Limits;
+import com.finchpost.protocol.VerificationException;
 import com.finchpost.protocol.codec.Bytes;
 import com.finchpost.protocol.codec.Json;
 import com.finchpost.protocol.company.CompanyHost;
@@ -29,6 +30,7 @@ import com.finchpost.protocol.index.ReviewCounts;
 import com.finchpost.protocol.index.ReviewFilter;
 import com.finchpost.protocol.proof.RangeResult;
 import com.finchpost.protocol.redirect.Resolution;
+import com.finchpost.protocol.rootlog.Receipt;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
 import java.io.IOException;
@@ -50,6 +52,8 @@ import picocli.CommandLine.Parameters;
 @Command(name = "lookup", description = "Print the verified score and reviews of companies, or their proven absence.")
 public final class LookupCommand extends PrintingCommand implements Callable<Integer> {
     private static final int MAX_CONCURRENT_BATCHES = 8;
+    private static final String FORK_WARNING =
+            "warning: an earlier answer conflicts with the network's public log, so answers may be forged. The evidence, for 'finchpost verify', is the state file's name followed by .log-fork";
 
     private static final int MAX_REVIEW_COUNT = Limits.MAX_QUERY_RECORDS - 1;
 
@@ -82,6 +86,13 @@ public final class LookupCommand extends PrintingCommand implements Callable<Int
             description =
                     "Look up through two mirrors of different operators, so that neither learns both this address and the company. Never falls back to a direct lookup.")
     private boolean isPrivate;
+
+    @Option(
+            names = "--receipt",
+            paramLabel = "FILE",
+            description =
+                    "Wait until the public log has the answer, and write a receipt for 'finchpost verify'. For one company.")
+    private @Nullable Path receiptFile;
 
     @Option(names = "--json", description = "Print one JSON object per company.")
     private boolean json;
@@ -144,7 +155,18 @@ public final class LookupCommand extends PrintingCommand implements Callable<Int
                 maxReviewCount);
         Bytes cursor = parseCursor();
         companies.forEach(CompanyId::parse);
+        checkArgument(
+                receiptFile == null || (companies.size() == 1 && !usesIndex && cursor == null),
+                "--receipt needs one company, and excludes --after, --rating, --language and --counts");
         try (FinchpostClient client = buildClient()) {
+            if (client.getLogStatus().fork() != null) {
+                printNotice(FORK_WARNING);
+            }
+            if (receiptFile != null) {
+                writeReceipt(
+                        client.lookupReceipt(companies.getFirst(), reviewCount).join(), receiptFile);
+                return 0;
+            }
             if (usesIndex) {
                 return printFilteredPages(client, filter, cursor);
             }
@@ -183,6 +205,17 @@ public final class LookupCommand extends PrintingCommand implements Callable<Int
             throw e;
         }
         return 0;
+    }
+
+    private void writeReceipt(Receipt receipt, Path file) throws IOException {
+        try {
+            String contents =
+                    VerifyCommand.formatReceipt(receipt, JsonFiles.readFile(configFile, ClientConfig.class), json);
+            JsonFiles.writeFile(file, receipt);
+            getOutput().println(contents);
+        } catch (VerificationException e) {
+            throw new IOException("the receipt does not verify: " + e.getMessage(), e);
+        }
     }
 
     /** Returns the exit status. A company without an index is reported, and does not hide the others. */
@@ -252,6 +285,7 @@ public final class LookupCommand extends PrintingCommand implements Callable<Int
     private FinchpostClient buildClient() throws IOException {
         ClientBuilder builder = FinchpostClient.builder(JsonFiles.readFile(configFile, ClientConfig.class))
                 .privateLookups(isPrivate);
+        builder.forkListener(_ -> printNotice(FORK_WARNING));
         if (stateFile != null) {
             builder.stateFile(stateFile);
         }

@@ -38,11 +38,7 @@ public final class PageFormatter {
                         "  no node could prove the time; its age is by an earlier proof and this device's clock\n";
                     case DEVICE_CLOCK -> "  no node could prove the time; its age is by this device's clock\n";
                 });
-        if (page.score() == null) {
-            text.append("  no score (proven absent)\n");
-        } else {
-            appendRecord(text, "score", page.score());
-        }
+        appendScore(text, page.score());
         if (counts != null) {
             appendCounts(text, counts);
         }
@@ -91,7 +87,15 @@ public final class PageFormatter {
                 .forEach((code, count) -> text.append("%slanguage %s: %d\n".formatted(VALUE_INDENT, code, count)));
     }
 
-    private static void appendRecord(StringBuilder text, String key, String value) {
+    static void appendScore(StringBuilder text, @Nullable String score) {
+        if (score == null) {
+            text.append("  no score (proven absent)\n");
+        } else {
+            appendRecord(text, "score", score);
+        }
+    }
+
+    static void appendRecord(StringBuilder text, String key, String value) {
         text.append("  ").append(TerminalText.escapeControls(key)).append('\n');
         splitMembers(value).stream()
                 .flatMap(String::lines)

@@ -9,7 +9,7 @@ import picocli.CommandLine.ITypeConverter;
 import picocli.CommandLine.TypeConversionException;
 
 /** Parses a pasted base URL, whose scheme and host may have any letter case. */
-final class BaseUrlConverter implements ITypeConverter<URI> {
+public final class BaseUrlConverter implements ITypeConverter<URI> {
     private static final Pattern SYNTAX = Pattern.compile("(?i)(https?://[^/?#]+)(.*)");
 
     @Override

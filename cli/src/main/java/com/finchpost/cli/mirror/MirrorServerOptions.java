@@ -14,8 +14,8 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
-/** The options of {@code mirror join} that become the configuration's {@code server} object. */
-final class MirrorServerOptions {
+/** The options of {@code mirror join} and {@code witness run} that become a {@link ServerConfig}. */
+public final class MirrorServerOptions {
     private static final String PROXIED_LISTEN_ADDRESS = "127.0.0.1:8080";
 
     @Option(
@@ -78,7 +78,7 @@ final class MirrorServerOptions {
                     "Run behind a reverse proxy on this machine, which terminates TLS and sets this header, such as X-Forwarded-For.")
     private @Nullable String proxyHeader;
 
-    ServerConfig buildServerConfig(URI url) throws IOException {
+    public ServerConfig buildServerConfig(URI url) throws IOException {
         checkArgument(
                 (certificateFile == null) == (certificateKeyFile == null),
                 "--certificate and --certificate-key must be given together");

@@ -12,6 +12,7 @@ import com.finchpost.protocol.config.ClientConfig;
 import com.finchpost.protocol.config.Coordinates;
 import com.finchpost.protocol.directory.DirectoryEntry;
 import com.finchpost.protocol.directory.NodeAddress;
+import com.finchpost.protocol.rootlog.WitnessPolicy;
 import com.finchpost.protocol.trust.TrustRoot;
 import com.finchpost.replica.enrolment.Invitation;
 import java.util.List;
@@ -31,7 +32,7 @@ public final class AdminApi {
     static final String BACKUPS_PATH = "/v1/admin/backups";
     static final String VERSION_PARAMETER = "version";
 
-    /** Asks for {@link Overview#regions}. The commands of release 0.6.0 reject an overview with that member. */
+    /** Asks for {@link Overview#regions} and {@link Overview#witnesses}, which the commands of release 0.6.0 reject. */
     static final String REGIONS_PARAMETER = "regions";
 
     static final String EXPECTED_IDS_PARAMETER = "expected_ids";
@@ -55,7 +56,8 @@ public final class AdminApi {
             List<MirrorRecord> mirrors,
             List<Credential> credentials,
             List<InvitationRecord> invitations,
-            @Nullable Map<String, Coordinates> regions) {
+            @Nullable Map<String, Coordinates> regions,
+            @Nullable WitnessPolicy witnesses) {
         public List<TrustRoot> decodeTrustRoots() {
             return trustRoots.stream().map(KeyEpoch::parseTrustRoot).toList();
         }
@@ -70,7 +72,8 @@ public final class AdminApi {
                                     .toList(),
                             caCertificate,
                             allowPrivateAddresses)
-                    .withRegions(requireNonNullElse(regions, Map.of()));
+                    .withRegions(requireNonNullElse(regions, Map.of()))
+                    .withWitnesses(witnesses);
         }
 
         /**

@@ -65,6 +65,7 @@ public final class AdminEndpoints {
                             .formatted(version, recoveredVersion));
         });
         ControlState control = state.requireControl();
+        boolean isCurrentRelease = request.getParameter(AdminApi.REGIONS_PARAMETER) != null;
         return JsonBodies.createResponse(new AdminApi.Overview(
                 control.keyEpochs().stream().map(KeyEpoch::trustRoot).toList(),
                 config.caCertificate(),
@@ -76,7 +77,8 @@ public final class AdminEndpoints {
                 List.copyOf(control.mirrors().values()),
                 isOperator ? List.copyOf(control.credentials().values()) : List.of(),
                 isOperator ? List.copyOf(control.invitations().values()) : List.of(),
-                request.getParameter(AdminApi.REGIONS_PARAMETER) == null ? null : control.regions()));
+                isCurrentRelease ? control.regions() : null,
+                isCurrentRelease ? config.settings().witnesses() : null));
     }
 
     private Response executeCommand(Request request) throws InterruptedException {

@@ -16,6 +16,7 @@ import com.finchpost.origin.log.LogEntry;
 import com.finchpost.origin.log.LogFormat;
 import com.finchpost.origin.moderation.RemovalIndex;
 import com.finchpost.origin.outcome.Outcome;
+import com.finchpost.origin.state.RootLogTable;
 import com.finchpost.origin.state.SealedVersion;
 import com.finchpost.origin.state.StateHead;
 import com.finchpost.origin.state.StateStore;
@@ -149,6 +150,10 @@ public final class OriginStateMachine implements StateMachine, AutoCloseable {
                     yield Longs.toByteArray(getBuilder().getHead().version() + 1);
                 }
                 case LogEntry.Purge _ -> Longs.toByteArray(getBuilder().requestPurge(position));
+                case LogEntry.RootCheckpoint checkpoint -> {
+                    RootLogTable.writeCheckpoint(getBuilder().getCommitter().getTransaction(), checkpoint.published());
+                    yield EMPTY_REPLY;
+                }
                 case LogEntry.Seal seal -> {
                     history.compareSeal(seal);
                     sealVersion(position, seal.timestampMillis());

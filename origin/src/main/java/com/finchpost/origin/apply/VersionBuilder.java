@@ -26,6 +26,7 @@ import com.finchpost.origin.outcome.OutcomeTable;
 import com.finchpost.origin.state.ControlTables;
 import com.finchpost.origin.state.LogIndexTable;
 import com.finchpost.origin.state.OnlineSigner;
+import com.finchpost.origin.state.RootLogTable;
 import com.finchpost.origin.state.SealedVersion;
 import com.finchpost.origin.state.StateHead;
 import com.finchpost.origin.state.StateStore;
@@ -276,6 +277,9 @@ final class VersionBuilder {
         RemovalIndex.recordVersion(transaction, head.version());
         SignedRoot root = SignedRoot.sign(header, signer.key());
         StoredVersion.write(transaction, root, manifest, encodedSummary);
+        if (logFormat >= LogFormat.ROOT_LOG) {
+            RootLogTable.appendRoot(transaction, control, root);
+        }
 
         sealedTopTree = topTree;
         versionMutations.clear();
@@ -496,6 +500,7 @@ final class VersionBuilder {
         mutations.forEach(mutation -> transaction.apply(TreeId.DIRECTORY, mutation));
         ControlTables.writeChanges(transaction, sealedControl, control);
         if (!control.keyEpochs().equals(sealedControl.keyEpochs())) {
+            RootLogTable.closeLog(transaction, sealedControl, signer);
             signer = OnlineSigner.of(control, keySource);
         }
         sealedControl = control;

@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNullElse;
 
 import com.finchpost.consensus.LogConfig;
+import com.finchpost.protocol.rootlog.WitnessPolicy;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,13 +14,15 @@ import org.jspecify.annotations.Nullable;
  * @param auditIntervalMillis between audits of one mirror; 0 disables audits, which freezes each mirror's status
  * @param retainedEntryCount log entries kept for a lagging node, which otherwise needs a checkpoint
  * @param maxShardBytes the size of the largest shard above which the shards split
+ * @param witnesses who cosigns the log of roots; by default nobody
  */
 public record OriginSettings(
         Integer versionIntervalMillis,
         Integer rootDelayMillis,
         Integer auditIntervalMillis,
         Integer retainedEntryCount,
-        Long maxShardBytes) {
+        Long maxShardBytes,
+        @Nullable WitnessPolicy witnesses) {
     /** Half of a small mirror's disk quota. */
     private static final long DEFAULT_MAX_SHARD_BYTES = 4L << 30;
 
@@ -30,7 +33,7 @@ public record OriginSettings(
             @Nullable Integer rootDelayMillis,
             @Nullable Integer auditIntervalMillis,
             @Nullable Integer retainedEntryCount) {
-        this(versionIntervalMillis, rootDelayMillis, auditIntervalMillis, retainedEntryCount, null);
+        this(versionIntervalMillis, rootDelayMillis, auditIntervalMillis, retainedEntryCount, null, null);
     }
 
     public OriginSettings(
@@ -38,7 +41,9 @@ public record OriginSettings(
             @Nullable Integer rootDelayMillis,
             @Nullable Integer auditIntervalMillis,
             @Nullable Integer retainedEntryCount,
-            @Nullable Long maxShardBytes) {
+            @Nullable Long maxShardBytes,
+            @Nullable WitnessPolicy witnesses) {
+        this.witnesses = witnesses;
         this.versionIntervalMillis =
                 checkRange("version_interval_millis", requireNonNullElse(versionIntervalMillis, 1_000), 20, 10_000);
         this.rootDelayMillis = checkRange("root_delay_millis", requireNonNullElse(rootDelayMillis, 2_000), 0, 10_000);
@@ -51,6 +56,26 @@ public record OriginSettings(
                 Integer.MAX_VALUE);
         this.maxShardBytes = requireNonNullElse(maxShardBytes, DEFAULT_MAX_SHARD_BYTES);
         checkArgument(this.maxShardBytes > 0, "max_shard_bytes is %s; expected at least 1", maxShardBytes);
+    }
+
+    public OriginSettings withMaxShardBytes(long newMaxShardBytes) {
+        return new OriginSettings(
+                versionIntervalMillis,
+                rootDelayMillis,
+                auditIntervalMillis,
+                retainedEntryCount,
+                newMaxShardBytes,
+                witnesses);
+    }
+
+    public OriginSettings withWitnesses(@Nullable WitnessPolicy newWitnesses) {
+        return new OriginSettings(
+                versionIntervalMillis,
+                rootDelayMillis,
+                auditIntervalMillis,
+                retainedEntryCount,
+                maxShardBytes,
+                newWitnesses);
     }
 
     private static int checkRange(String key, int value, int minimum, int maximum) {

@@ -9,6 +9,7 @@ import com.finchpost.protocol.codec.Bytes;
 import com.finchpost.protocol.codec.CompressedBlock;
 import com.finchpost.protocol.codec.Hash;
 import com.finchpost.protocol.codec.Json;
+import com.finchpost.protocol.rootlog.PublishedCheckpoint;
 import com.finchpost.protocol.version.VersionManifest;
 import com.google.common.base.Strings;
 import java.util.ArrayList;
@@ -184,6 +185,18 @@ public sealed interface LogEntry {
         }
     }
 
+    /** Publishes a checkpoint of the log of roots, from the next version on. Needs {@link LogFormat#ROOT_LOG}. */
+    record RootCheckpoint(PublishedCheckpoint published) implements LogEntry {
+        private static final int TAG = 16;
+
+        @Override
+        public byte[] encode() {
+            return published
+                    .write(new ByteWriter().writeU8(FORMAT).writeU8(TAG))
+                    .toByteArray();
+        }
+    }
+
     static LogEntry decode(byte[] encoded) throws VerificationException {
         ByteReader reader = new ByteReader(encoded);
         reader.expectFormat("log entry", FORMAT);
@@ -198,6 +211,7 @@ public sealed interface LogEntry {
             case AnnotatedBatch.TAG -> AnnotatedBatch.read(reader, /* isGuarded= */ false);
             case AnnotatedBatch.GUARDED_TAG -> AnnotatedBatch.read(reader, /* isGuarded= */ true);
             case Names.TAG -> new Names(Annotation.readNames(reader));
+            case RootCheckpoint.TAG -> new RootCheckpoint(PublishedCheckpoint.read(reader));
             case Purge.TAG -> Purge.read(reader);
             case Control.TAG -> Control.read(reader);
             case IdentifiedControl.TAG -> new IdentifiedControl(reader.readHash(), Control.read(reader));

@@ -55,6 +55,9 @@ public final class LogFormat {
     /** From this format, the {@code AliasIndex} is maintained, and refuses transactions. */
     public static final int ALIASES = ARCHIVE;
 
+    /** From this format, each seal appends its root to the public log of roots. */
+    public static final int ROOT_LOG = ARCHIVE;
+
     /** The format of a new or restored network. */
     public static final int LATEST = ARCHIVE;
 

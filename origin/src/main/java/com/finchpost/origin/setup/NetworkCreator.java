@@ -172,7 +172,8 @@ public final class NetworkCreator {
                                 spec.allowPrivateAddresses())
                         .withShieldsOf(initialState.listMirrorEntries())
                         .withGatewaysOf(initialState.listMirrorEntries())
-                        .withRegions(initialState.regions()));
+                        .withRegions(initialState.regions())
+                        .withWitnesses(spec.settings().witnesses()));
         JsonFiles.writePrivateFile(
                 files.getAdminConfigFile(),
                 new AdminConfig(

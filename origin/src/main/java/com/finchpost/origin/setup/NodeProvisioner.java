@@ -13,12 +13,14 @@ import com.finchpost.origin.config.NodeSpec;
 import com.finchpost.origin.config.OriginConfig;
 import com.finchpost.origin.config.OriginSettings;
 import com.finchpost.origin.control.ClusterSecret;
+import com.finchpost.protocol.rootlog.WitnessPolicy;
 import com.finchpost.protocol.trust.TrustRoot;
 import com.finchpost.server.tls.CertificateAuthority;
 import com.google.common.net.HostAndPort;
 import java.io.IOException;
 import java.util.List;
 import java.util.UUID;
+import org.jspecify.annotations.Nullable;
 
 /** Holds what makes a node a member of one Raft group, and writes node directories from it. */
 public final class NodeProvisioner {
@@ -66,8 +68,8 @@ public final class NodeProvisioner {
                         files.getPeerTls().caCertificate(), files.directory().resolve(AUTHORITY_KEY_FILE)));
     }
 
-    /** The template has the value from the network's creation, with which a new leader could start an irreversible split. */
-    NodeProvisioner withMaxShardBytes(long maxShardBytes) {
+    /** With the template's values, from the network's creation, a new leader could start an irreversible split or ask no witness. */
+    NodeProvisioner withCurrentSettings(long maxShardBytes, @Nullable WitnessPolicy witnesses) {
         OriginSettings settings = template.settings();
         return new NodeProvisioner(
                 new OriginConfig(
@@ -76,12 +78,7 @@ public final class NodeProvisioner {
                         template.directory(),
                         template.server(),
                         template.cluster(),
-                        new OriginSettings(
-                                settings.versionIntervalMillis(),
-                                settings.rootDelayMillis(),
-                                settings.auditIntervalMillis(),
-                                settings.retainedEntryCount(),
-                                maxShardBytes),
+                        settings.withMaxShardBytes(maxShardBytes).withWitnesses(witnesses),
                         template.trustRoot(),
                         template.caCertificate(),
                         template.allowPrivateAddresses()),

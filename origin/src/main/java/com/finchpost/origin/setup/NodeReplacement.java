@@ -7,19 +7,25 @@ import com.finchpost.files.JsonFiles;
 import com.finchpost.origin.admin.AdminApi;
 import com.finchpost.origin.config.NodeFiles;
 import com.finchpost.origin.config.NodeSpec;
+import com.finchpost.protocol.rootlog.WitnessPolicy;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Adds {@code newNode} to the Raft group in place of another node. Both steps can be repeated.
  *
  * @param membership the group afterwards
  */
-public record NodeReplacement(NodeSpec newNode, List<Member> previousMembers, AdminApi.Membership membership) {
+public record NodeReplacement(
+        NodeSpec newNode,
+        List<Member> previousMembers,
+        AdminApi.Membership membership,
+        @Nullable WitnessPolicy witnesses) {
     public static NodeReplacement planReplacement(AdminApi.Overview overview, String oldId, NodeSpec newNode) {
         checkArgument(
                 !oldId.equals(newNode.id()),
@@ -47,7 +53,8 @@ public record NodeReplacement(NodeSpec newNode, List<Member> previousMembers, Ad
                                         overview.origins().stream()
                                                 .filter(origin -> !excludedIds.contains(origin.id())),
                                         Stream.of(newNode.toAddress()))
-                                .toList()));
+                                .toList()),
+                overview.witnesses());
     }
 
     /** Writes the new node's directory, unless it was written for an equal {@code newNode}, and returns it. */
@@ -57,7 +64,7 @@ public record NodeReplacement(NodeSpec newNode, List<Member> previousMembers, Ad
         if (!Files.exists(specFile)
                 || !JsonFiles.readFile(specFile, NodeSpec.class).equals(newNode)) {
             NodeProvisioner.load(network)
-                    .withMaxShardBytes(maxShardBytes)
+                    .withCurrentSettings(maxShardBytes, witnesses)
                     .writeNodeDirectory(files, newNode, membership.members());
             JsonFiles.writeFile(specFile, newNode);
         }

@@ -10,6 +10,7 @@ import com.fasterxml.jackson.annotation.JsonInclude;
 import com.finchpost.protocol.VerificationException;
 import com.finchpost.protocol.directory.DirectoryEntry;
 import com.finchpost.protocol.directory.NodeAddress;
+import com.finchpost.protocol.rootlog.WitnessPolicy;
 import com.finchpost.protocol.trust.TrustRoot;
 import com.google.common.collect.ImmutableSortedMap;
 import java.util.HashMap;
@@ -28,13 +29,14 @@ public record ClientConfig(
         List<NodeAddress> mirrors,
         @JsonInclude(NON_EMPTY) @Nullable List<NodeAddress> shields,
         @JsonInclude(NON_EMPTY) @Nullable Map<String, Coordinates> regions,
+        @Nullable WitnessPolicy witnesses,
         @Nullable String region,
         @Nullable String caCertificate,
         @Nullable Boolean allowPrivateAddresses,
         @JsonInclude(NON_EMPTY) @Nullable Map<String, ConfiguredGateway> gateways) {
     public static final int FORMAT = 2;
 
-    /** The format without {@code shields} and {@code regions}. Release 0.6.0 reads no other. */
+    /** The format without {@code shields}, {@code regions} and {@code witnesses}. Release 0.6.0 reads no other. */
     public static final int FORMAT_1 = 1;
 
     public ClientConfig {
@@ -52,6 +54,8 @@ public record ClientConfig(
         checkArgument(
                 format == FORMAT || gateways == null, "format is %s, but gateways need format %s", format, FORMAT);
         gateways = gateways == null || gateways.isEmpty() ? null : ImmutableSortedMap.copyOf(gateways);
+        checkArgument(
+                format == FORMAT || witnesses == null, "format is %s, but witnesses needs format %s", format, FORMAT);
         origins = List.copyOf(origins);
         mirrors = List.copyOf(mirrors);
         shields = shields == null || shields.isEmpty() ? null : List.copyOf(shields);
@@ -79,6 +83,7 @@ public record ClientConfig(
                 trustRoot.policy().onlineKey().toString(),
                 origins,
                 mirrors,
+                null,
                 null,
                 null,
                 null,
@@ -141,6 +146,7 @@ public record ClientConfig(
                         mirrors,
                         shields,
                         regions,
+                        witnesses,
                         region,
                         caCertificate,
                         allowPrivateAddresses,
@@ -179,6 +185,23 @@ public record ClientConfig(
         return copyWith(FORMAT, origins, mirrors, shields, newRegions, region);
     }
 
+    /** Returns a configuration of format 2 with these witnesses. Without any, the format stays. */
+    public ClientConfig withWitnesses(@Nullable WitnessPolicy newWitnesses) {
+        return new ClientConfig(
+                newWitnesses == null ? format : FORMAT,
+                trustRoot,
+                verifierKey,
+                origins,
+                mirrors,
+                shields,
+                regions,
+                newWitnesses,
+                region,
+                caCertificate,
+                allowPrivateAddresses,
+                gateways);
+    }
+
     public ClientConfig withRegion(@Nullable String newRegion) {
         return copyWith(format, origins, mirrors, shields, regions, newRegion);
     }
@@ -203,6 +226,7 @@ public record ClientConfig(
                 newMirrors,
                 newShields,
                 newRegions,
+                newFormat == FORMAT ? witnesses : null,
                 newRegion,
                 caCertificate,
                 allowPrivateAddresses,

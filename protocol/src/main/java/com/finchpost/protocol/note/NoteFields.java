@@ -59,7 +59,7 @@ public final class NoteFields {
         return hash;
     }
 
-    static byte[] parseBase64(String text) throws VerificationException {
+    public static byte[] parseBase64(String text) throws VerificationException {
         try {
             byte[] decoded = Base64.getDecoder().decode(text);
             checkArgument(Base64.getEncoder().encodeToString(decoded).equals(text), "not canonical");

@@ -14,6 +14,7 @@ import java.util.Arrays;
 import java.util.Base64;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -24,7 +25,7 @@ import org.jspecify.annotations.Nullable;
 public final class SignedNote {
     public static final int MAX_BYTES = 8192;
 
-    private static final int MAX_SIGNATURES = 16;
+    public static final int MAX_SIGNATURES = 16;
     private static final CharMatcher TEXT_CHARACTERS =
             CharMatcher.inRange(' ', '~').or(CharMatcher.is('\n'));
     private static final Pattern SIGNATURE_LINE = Pattern.compile("— ([!-*,-~]+) ([!-~]+)");
@@ -33,8 +34,9 @@ public final class SignedNote {
     private final List<Signature> signatures;
     private final Bytes encoded;
 
-    private record Signature(String keyName, int keyId, Bytes value) {
-        String formatLine() {
+    /** One signature line. {@code value} follows the key id. */
+    public record Signature(String keyName, int keyId, Bytes value) {
+        public String formatLine() {
             byte[] field = ByteBuffer.allocate(Integer.BYTES + value.array().length)
                     .putInt(keyId)
                     .put(value.array())
@@ -83,19 +85,32 @@ public final class SignedNote {
     public SignedNote addSignature(SigningKey key) {
         VerifierKey verifier = key.getVerifierKey();
         byte[] value = key.signMessage(text.getBytes(UTF_8));
+        return addSignature(new Signature(verifier.name(), verifier.computeKeyId(), Bytes.wrap(value)));
+    }
+
+    public SignedNote addSignature(Signature signature) {
         List<Signature> extended = new ArrayList<>(signatures);
-        extended.add(new Signature(verifier.name(), verifier.computeKeyId(), Bytes.wrap(value)));
+        extended.add(signature);
         return withSignatures(extended);
     }
 
     /** Returns the note with only the first signature line that names {@code key}. Verifies nothing. */
     public SignedNote retainSignature(VerifierKey key) {
-        int keyId = key.computeKeyId();
-        return withSignatures(signatures.stream()
+        return withSignatures(
+                findSignature(key.name(), key.computeKeyId()).stream().toList());
+    }
+
+    /** Returns the first signature line that names a key. Verifies nothing. */
+    public Optional<Signature> findSignature(String keyName, int keyId) {
+        return signatures.stream()
                 .filter(signature ->
-                        signature.keyId() == keyId && signature.keyName().equals(key.name()))
-                .limit(1)
-                .toList());
+                        signature.keyId() == keyId && signature.keyName().equals(keyName))
+                .findFirst();
+    }
+
+    /** Returns the signed bytes: the lines before the empty one. */
+    public Bytes getText() {
+        return Bytes.ofUtf8(text);
     }
 
     public int getSignatureCount() {

@@ -39,10 +39,15 @@ public record VerifierKey(String name, Bytes publicKey) {
     }
 
     public int computeKeyId() {
+        return computeKeyId(name, encodeKey());
+    }
+
+    /** {@code encodedKey} starts with the algorithm. */
+    public static int computeKeyId(String name, byte[] encodedKey) {
         Hash digest = new ByteWriter()
                 .writeBytes(name.getBytes(UTF_8))
                 .writeU8('\n')
-                .writeBytes(encodeKey())
+                .writeBytes(encodedKey)
                 .digestBytes();
         return (int) (digest.word0() >>> Integer.SIZE);
     }

@@ -2,6 +2,7 @@ package com.finchpost.protocol.proof;
 
 import com.finchpost.protocol.VerificationException;
 import com.finchpost.protocol.codec.ByteReader;
+import com.finchpost.protocol.codec.Bytes;
 import com.finchpost.protocol.tree.TreeId;
 import com.finchpost.protocol.version.SignedRoot;
 import java.util.List;
@@ -26,6 +27,10 @@ public final class Answer {
         reader.expectFormat("answer", FORMAT);
         SignedRoot root = SignedRoot.decode(reader.readU16Prefixed().array());
         return new Answer(encoded, root, reader.getPosition());
+    }
+
+    public Bytes getEncoded() {
+        return Bytes.wrap(encoded);
     }
 
     public SignedRoot getRoot() {

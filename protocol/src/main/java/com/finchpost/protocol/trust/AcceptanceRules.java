@@ -40,7 +40,8 @@ public final class AcceptanceRules {
         } else {
             current.trustRoot().verifyRoot(root);
         }
-        return new VerifiedAnswer(current.trustRoot().stripForeignSignatures(root), answer.verifyProof(tree, query));
+        return new VerifiedAnswer(
+                current.trustRoot().stripForeignSignatures(root), answer.verifyProof(tree, query), answer.getEncoded());
     }
 
     /** Checks freshness and the version floor, raises the floor, and returns the state to persist. */

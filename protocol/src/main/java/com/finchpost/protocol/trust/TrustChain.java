@@ -1,5 +1,7 @@
 package com.finchpost.protocol.trust;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.finchpost.protocol.RejectionReason;
 import com.finchpost.protocol.VerificationException;
 import com.finchpost.protocol.codec.ByteReader;
@@ -60,6 +62,29 @@ public record TrustChain(List<TrustRoot> roots) {
             current = next;
         }
         return current;
+    }
+
+    /**
+     * Returns the last of the consecutive trust roots {@code notes}. The offline keys of {@code trusted}, which may be of a
+     * later key epoch, must have signed one of them.
+     */
+    public static TrustRoot verifyEndorsed(List<String> notes, TrustRoot trusted) throws VerificationException {
+        TrustRoot endorsed = null;
+        for (String note : notes) {
+            TrustRoot next = TrustRoot.decode(note.getBytes(UTF_8));
+            if (endorsed != null) {
+                endorsed.verifySuccessor(next);
+                endorsed = next;
+            } else if (next.policy().networkId().equals(trusted.policy().networkId()) && trusted.hasEndorsed(next)) {
+                endorsed = next;
+            }
+        }
+        if (endorsed == null) {
+            throw new VerificationException(
+                    RejectionReason.BAD_TRUST_CHAIN,
+                    "the configured offline keys have signed none of the trust_roots; use a client.json of the same network and time");
+        }
+        return endorsed;
     }
 
     public boolean containsRecovery() {

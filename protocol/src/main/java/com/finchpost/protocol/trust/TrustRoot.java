@@ -141,8 +141,8 @@ public record TrustRoot(TrustPolicy policy, SignedNote note) {
         }
     }
 
-    private void verifyOnlineSignature(String networkId, long keyEpoch, SignedNote signed)
-            throws VerificationException {
+    /** Checks that {@code signed}, which names {@code networkId} and {@code keyEpoch}, is by this epoch's online key. */
+    public void verifyOnlineSignature(String networkId, long keyEpoch, SignedNote signed) throws VerificationException {
         checkScope(networkId, keyEpoch);
         signed.verifySignatures(List.of(policy.onlineKey()), 1);
     }

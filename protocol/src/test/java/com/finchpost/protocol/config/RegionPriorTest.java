@@ -33,6 +33,7 @@ class RegionPriorTest {
                 null,
                 null,
                 null,
+                null,
                 null);
 
         assertThat(vectors.priorsByTimeZone().properties())

@@ -31,6 +31,8 @@ class TestVectorsTest {
                     DIRECTORY.resolve("answers.json"), Json.encodeIndented(AnswerVectors.buildVectors()) + "\n");
             Files.writeString(
                     DIRECTORY.resolve("time-proofs.json"), Json.encodeIndented(TimeProofVectors.buildVectors()) + "\n");
+            Files.writeString(
+                    DIRECTORY.resolve("log-proofs.json"), Json.encodeIndented(LogProofVectors.buildVectors()) + "\n");
         }
     }
 
@@ -40,6 +42,8 @@ class TestVectorsTest {
                 .containsExactlyElementsOf(AnswerVectors.buildVectors());
         assertThat(readVectors("time-proofs.json", TimeProofVectors.TimeProofVector[].class))
                 .containsExactlyElementsOf(TimeProofVectors.buildVectors());
+        assertThat(readVectors("log-proofs.json", LogProofVectors.LogProofVector[].class))
+                .containsExactlyElementsOf(LogProofVectors.buildVectors());
     }
 
     @TestFactory
@@ -69,6 +73,14 @@ class TestVectorsTest {
                         assertThat(vector.verifyProof()).isEqualTo(vector.timestamp());
                     }
                 });
+    }
+
+    @TestFactory
+    Stream<DynamicTest> logProofsGetTheExpectedVerdict() throws IOException {
+        return DynamicTest.stream(
+                readVectors("log-proofs.json", LogProofVectors.LogProofVector[].class),
+                LogProofVectors.LogProofVector::name,
+                vector -> assertThat(vector.computeVerdict()).isEqualTo(vector.verdict()));
     }
 
     @TestFactory

@@ -104,7 +104,7 @@ public record GrowthBenchmark(Dataset dataset, int mirrorCount, int lookupsPerSe
                         LongMath.log2(Math.max(2, dataset.recordCount() / RECORDS_PER_BUCKET), RoundingMode.HALF_UP))
                 .referenceFaults()
                 .seed(dataset.seed())
-                .originSettings(new OriginSettings(null, null, 1_000, null, quotaBytes / 2));
+                .originSettings(new OriginSettings(null, null, 1_000, null).withMaxShardBytes(quotaBytes / 2));
         try (LocalCluster cluster = LocalCluster.create(directory, spec);
                 AdminClient admin = new AdminClient(cluster.getAdminConfig());
                 EventLoops eventLoops = EventLoops.create(2)) {

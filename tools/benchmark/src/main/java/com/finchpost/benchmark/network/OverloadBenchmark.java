@@ -127,7 +127,7 @@ public final class OverloadBenchmark {
             ToDoubleFunction<ClusterNode> uplinkMbps = node -> switch (node.role()) {
                 case MIRROR -> mirrorMbps;
                 case SHIELD -> requireNonNullElse(settings.shieldUplinkMbps(), mirrorMbps);
-                case ORIGIN, ARCHIVER -> originMbps;
+                case ORIGIN, WITNESS, ARCHIVER -> originMbps;
             };
             fleet.restartWithUplinks(fleet.cluster.getNodes(), uplinkMbps);
             double bytesPerSecond = servers.stream().mapToDouble(uplinkMbps).sum() * 1e6 / 8;

@@ -23,6 +23,8 @@ import com.finchpost.origin.control.OperatorCommand;
 import com.finchpost.origin.setup.NetworkFiles;
 import com.finchpost.protocol.codec.ByteWriter;
 import com.finchpost.protocol.company.CompanyId;
+import com.finchpost.protocol.rootlog.ForkProof;
+import com.finchpost.protocol.rootlog.LogQuery;
 import com.finchpost.replica.lookup.SectionBatch;
 import com.finchpost.server.HandlerDecorator;
 import com.finchpost.server.NodeRuntime;
@@ -196,6 +198,17 @@ class HttpApiContractTest {
         fetchText("mirror-0", "/v1/directory?" + query);
         fetchText("mirror-0", "/v1/time?nonce=" + "A".repeat(43));
         fetchText("shield-0", "/v1/confirmed-root");
+        for (String target : List.of(
+                "/log/checkpoint",
+                "/log/1/checkpoint",
+                "/log/1/tile/0/000.p/1",
+                new LogQuery(1, List.of()).formatTarget(),
+                "/v1/log-entries?epoch=1&size=0")) {
+            sendUntilSuccess(HttpRequest.get(cluster.getNode("mirror-0").url() + target));
+        }
+        assertThat(sendRequest(HttpRequest.get(cluster.getNode("mirror-0").url() + ForkProof.PATH))
+                        .status())
+                .isEqualTo(204);
         for (String target : Set.of(
                 "/",
                 "/healthz",

@@ -63,6 +63,7 @@ public final class ClusterCreator {
     private final List<ClusterNode> mirrors;
 
     private final List<SigningKey> mirrorKeys;
+    private final List<SigningKey> witnessKeys;
     private final @Nullable CertificateAuthority authority;
 
     public ClusterCreator(Path directory, ClusterSpec spec) throws IOException {
@@ -84,6 +85,11 @@ public final class ClusterCreator {
         mirrors = topology.nodes().subList(spec.originCount, topology.nodes().size());
         mirrorKeys =
                 mirrors.stream().map(mirror -> SigningKey.generate(mirror.id())).toList();
+        checkArgument(
+                spec.witnessCount == 0 || spec.originHosts.isEmpty(), "witnesses run only in a cluster on one machine");
+        witnessKeys = IntStream.range(0, spec.witnessCount)
+                .mapToObj(index -> SigningKey.generate(HostedWitness.ID_PREFIX + index))
+                .toList();
         authority = spec.tls ? CertificateAuthority.create("finchpost test cluster") : null;
     }
 
@@ -110,6 +116,9 @@ public final class ClusterCreator {
         if (spec.archiveDirectory != null) {
             new NodeDirectory(directory, ClusterTopology.ARCHIVER_ID)
                     .writeControl(new NodeControl(false, Behavior.HONEST, 0, 0));
+        }
+        for (SigningKey key : witnessKeys) {
+            HostedWitness.writeFiles(directory, key, trustRoot);
         }
         // In parallel, because each file costs two fsync calls.
         IntStream.range(0, mirrors.size())
@@ -149,7 +158,9 @@ public final class ClusterCreator {
                 authority == null ? null : authority.getCertificatePem(),
                 true,
                 spec.tls,
-                spec.originSettings);
+                witnessKeys.isEmpty()
+                        ? spec.originSettings
+                        : spec.originSettings.withWitnesses(HostedWitness.createPolicy(witnessKeys)));
     }
 
     private List<DirectoryEntry> listDirectoryEntries() {

@@ -17,6 +17,8 @@ public record ClusterNode(String id, Role role, String region, String url, Behav
         ORIGIN,
         MIRROR,
         SHIELD,
+        /** Serves no lookups, so it is not among {@link ClusterTopology#nodes}. */
+        WITNESS,
         /** Serves nothing, so it is not among {@link ClusterTopology#nodes}. Its URL is that of its directory. */
         ARCHIVER
     }

@@ -107,6 +107,10 @@ final class ClusterProcesses {
 
     private List<String> listSizeOptions(ClusterNode node) {
         int availableProcessors = Runtime.getRuntime().availableProcessors();
+        if (node.role() == ClusterNode.Role.WITNESS) {
+            return Stream.concat(JvmCommand.MIRROR_OPTIONS.stream(), Stream.of("-Xmx256m"))
+                    .toList();
+        }
         if (!node.runsMirrorProgram()) {
             return List.of("-Xms128m", "-Xmx4g", "-XX:ActiveProcessorCount=" + Math.min(8, availableProcessors));
         }

@@ -23,6 +23,7 @@ public final class ClusterSpec {
     int originCount = 3;
     int mirrorCount = 12;
     int shieldCount;
+    int witnessCount;
     int regionCount = 1;
     int mirrorsPerProcess = 1;
     double mirrorCoverage = 1;
@@ -87,6 +88,13 @@ public final class ClusterSpec {
     public ClusterSpec shields(int count) {
         checkArgument(count >= 0, "shields is %s; expected at least 0", count);
         shieldCount = count;
+        return this;
+    }
+
+    /** Adds witnesses on loopback, of which a majority must cosign the log of roots. */
+    public ClusterSpec witnesses(int count) {
+        checkArgument(count >= 0, "witnesses is %s; expected at least 0", count);
+        witnessCount = count;
         return this;
     }
 

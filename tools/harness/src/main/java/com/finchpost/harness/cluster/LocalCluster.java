@@ -15,6 +15,7 @@ import com.finchpost.protocol.write.WriteResult;
 import com.finchpost.store.bulk.InputRules;
 import com.finchpost.transport.EventLoops;
 import com.google.common.base.Suppliers;
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Maps;
 import java.io.Closeable;
 import java.io.IOException;
@@ -54,8 +55,10 @@ public final class LocalCluster implements Closeable {
     private LocalCluster(Path directory) throws IOException {
         this.directory = directory;
         topology = ClusterTopology.readDirectory(directory);
-        nodesById = Maps.uniqueIndex(topology.listNodesAndArchiver(), ClusterNode::id);
+
         clientConfig = JsonFiles.readFile(getNetworkFiles().getClientConfigFile(), ClientConfig.class);
+        nodesById =
+                Maps.uniqueIndex(Iterables.concat(topology.listNodesAndArchiver(), getWitnesses()), ClusterNode::id);
         processes = new ClusterProcesses(directory, topology);
         probe = Suppliers.memoize(() -> new ClusterProbe(clientConfig));
     }
@@ -108,6 +111,11 @@ public final class LocalCluster implements Closeable {
         return Stream.ofNullable(nodesById.get(ClusterTopology.ARCHIVER_ID)).toList();
     }
 
+    /** Returns the witnesses. They are controlled like nodes, but {@link #getNodes} omits them. */
+    public List<ClusterNode> getWitnesses() {
+        return HostedWitness.listNodes(clientConfig);
+    }
+
     public Optional<ArchiverStatus> findArchiverStatus() {
         String id = ClusterTopology.ARCHIVER_ID;
         return Optional.ofNullable(topology.archiveDirectory())
@@ -152,7 +160,8 @@ public final class LocalCluster implements Closeable {
         try {
             List<ClusterNode> mirrorsAndShields =
                     getNodes().stream().filter(ClusterNode::runsMirrorProgram).toList();
-            for (List<ClusterNode> nodes : List.of(getOrigins(), getArchivers(), mirrorsAndShields)) {
+            startNodes(ClusterNode.listIds(getWitnesses()));
+            for (List<ClusterNode> nodes : List.of(getOrigins(), getArchivers(), getWitnesses(), mirrorsAndShields)) {
                 startNodes(ClusterNode.listIds(nodes));
                 awaitReady(ClusterNode.listIds(nodes));
             }

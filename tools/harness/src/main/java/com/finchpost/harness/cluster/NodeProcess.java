@@ -35,6 +35,9 @@ public final class NodeProcess {
                     Path.of(requireNonNull(topology.archiveDirectory())),
                     runtime));
         }
+        if (arguments[1].startsWith(HostedWitness.ID_PREFIX)) {
+            runUntilFailure(() -> HostedWitness.runWitness(new NodeDirectory(directory, arguments[1]), runtime));
+        }
         Map<String, ChannelCustomizer> linkDelayByRegion = new HashMap<>();
         List<ClusterNode> nodes = topology.nodes().stream()
                 .filter(node -> node.process().equals(arguments[1]))

@@ -47,13 +47,14 @@ public final class DemoCommand extends PrintingCommand implements Callable<Integ
                         .records(() -> new SequenceInputStream(DatasetWriter.openStream(dataset), shops.openRecords()))
                         .archive(directory.resolve("archive"))
                         .shields(1)
+                        .witnesses(1)
                         .faulty(DemoScenario.FAULTY_MIRROR_COUNTS));
         ShutdownHooks.closeOnExit(() -> {
             cluster.close();
             DurableFiles.deleteRecursively(directory);
         });
         output.printf(
-                "Starting %d origin nodes, an archiver, a shield and %d mirrors, of which %d are dishonest%n",
+                "Starting %d origin nodes, an archiver, a shield, a witness and %d mirrors, of which %d are dishonest%n",
                 cluster.getOrigins().size(), cluster.getMirrors().size(), DemoScenario.FAULTY_MIRROR_COUNTS.size());
         cluster.startAll();
 
@@ -70,6 +71,9 @@ public final class DemoCommand extends PrintingCommand implements Callable<Integ
         output.printf(
                 "  %s lookup --config %s %s%n",
                 launcher, cluster.getNetworkFiles().getClientConfigFile(), dataset.getCompany(1));
+        output.printf(
+                "  %s monitor --config %s --directory %s --once%n",
+                launcher, cluster.getNetworkFiles().getClientConfigFile(), directory.resolve("monitor"));
         output.printf("  %s cluster status --directory %s%n", launcher, directory);
         Thread.currentThread().join();
         return 0;

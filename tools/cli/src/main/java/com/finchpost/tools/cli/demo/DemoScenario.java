@@ -7,6 +7,7 @@ import com.finchpost.cli.client.PageFormatter;
 import com.finchpost.cli.terminal.TerminalText;
 import com.finchpost.client.CompanyPage;
 import com.finchpost.client.FinchpostClient;
+import com.finchpost.files.JsonFiles;
 import com.finchpost.harness.cluster.ClusterNode;
 import com.finchpost.harness.cluster.LocalCluster;
 import com.finchpost.harness.cluster.MirrorAttempt;
@@ -17,6 +18,8 @@ import com.finchpost.origin.archive.ArchiveKey;
 import com.finchpost.origin.archive.ArchiveReader;
 import com.finchpost.origin.setup.ArchiveVerifier;
 import com.finchpost.origin.setup.NetworkFiles;
+import com.finchpost.protocol.VerificationException;
+import com.finchpost.protocol.rootlog.Receipt;
 import com.finchpost.protocol.write.Operation;
 import com.finchpost.protocol.write.Transaction;
 import com.finchpost.protocol.write.WriteResult;
@@ -28,6 +31,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 
 /** The steps of the demo, run against a real cluster by the real client. */
 final class DemoScenario {
@@ -52,6 +56,15 @@ final class DemoScenario {
     void runSteps() throws IOException, InterruptedException {
         String company = dataset.getCompany(0);
         try (FinchpostClient client = FinchpostClient.builder(cluster.getClientConfig())
+                .inMemoryState()
+                .build()) {
+            // The log's next checkpoint spreads during the other steps.
+            runSteps(company, client.lookupReceipt(company, SHOWN_REVIEW_COUNT));
+        }
+    }
+
+    private void runSteps(String company, CompletableFuture<Receipt> receipt) throws IOException, InterruptedException {
+        try (FinchpostClient client = FinchpostClient.builder(cluster.getClientConfig())
                 .stateFile(stateFile)
                 .build()) {
             output.println("\n1. A verified score and page of reviews");
@@ -73,6 +86,21 @@ final class DemoScenario {
         lookupPrivately(company);
         output.println("\n6. A rehearsed restore, from the archive alone");
         rehearseRestore();
+        output.println("\n6. A receipt, which the public log and its witness back");
+        checkReceipt(receipt.join());
+    }
+
+    private void checkReceipt(Receipt receipt) throws IOException {
+        Path file = stateFile.resolveSibling("receipt.json");
+        JsonFiles.writeFile(file, receipt);
+        try {
+            Receipt.Contents contents = JsonFiles.readFile(file, Receipt.class).verify(cluster.getClientConfig());
+            output.printf(
+                    "%s verifies offline: version %d is entry %d of the log, cosigned by %s.%n",
+                    file, contents.root().getVersion(), contents.entryIndex(), String.join(", ", contents.cosigners()));
+        } catch (VerificationException e) {
+            throw new IOException("the receipt is invalid: " + e.getMessage(), e);
+        }
     }
 
     private void lookupPrivately(String company) throws IOException {

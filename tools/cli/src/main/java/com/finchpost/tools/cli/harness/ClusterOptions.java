@@ -55,6 +55,9 @@ final class ClusterOptions {
             description = "For example tamper=2,freeze=1; see docs/testing.md.")
     private Map<Behavior, Integer> faultyCounts = new EnumMap<>(Behavior.class);
 
+    @Option(names = "--witnesses", description = "Witnesses of the log of roots, with the ids witness-0 and so on.")
+    private int witnessCount;
+
     @Option(names = "--reference-faults", description = "Make 20%% of the mirrors offline and 10%% of the rest faulty.")
     private boolean referenceFaults;
 
@@ -139,8 +142,10 @@ final class ClusterOptions {
                 .http3(http3)
                 .seed(seed)
                 .archive(archiveDirectory)
+                .witnesses(witnessCount)
                 .hosts(originHosts, mirrorHosts)
                 .shieldHosts(shieldHosts);
+
         if (EmulatedNetwork.isActive()) {
             spec.emulatedNetwork();
         }
