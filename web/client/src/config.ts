@@ -3,6 +3,7 @@ import { getErrorMessage } from './errors.js';
 import { isValidNodeUrl } from './network/address-policy.js';
 import { utf8ToBytes } from './protocol/bytes.js';
 import { parseTrustRoot, type TrustRoot, verifyThreshold } from './protocol/trust-root.js';
+import { checkWitnessPolicy, type WitnessPolicy } from './root-log/witness-policy.js';
 
 export interface NodeAddress {
   readonly id: string;
@@ -36,6 +37,8 @@ export interface ClientConfig {
   readonly regions?: Readonly<Record<string, Coordinates>> | null;
   /** Only in format 2: by mirror id. They spare a new client a round trip before its first private lookup. */
   readonly gateways?: Readonly<Record<string, ConfiguredGateway>> | null;
+  /** Only in format 2: who cosigns the public log. Without it, a client does not check its roots. */
+  readonly witnesses?: WitnessPolicy | null;
   readonly region?: string | null;
   readonly ca_certificate?: string | null;
   readonly allow_private_addresses?: boolean;
@@ -67,6 +70,11 @@ const COORDINATE_RULES: MemberRules = {
 
 const GATEWAY_RULES: MemberRules = { operator: ['text', isString], key: ['text', isString] };
 
+const WITNESS_POLICY_RULES: MemberRules = {
+  quorum: ['an integer', Number.isInteger],
+  members: ['an array', Array.isArray],
+};
+const WITNESS_RULES: MemberRules = { key: ['a verifier key', isString], url: ['a URL', isString] };
 const CONFIG_RULES: MemberRules = {
   format: ['1 or 2', (value) => value === 1 || value === 2],
   trust_root: ['a signed note', isString],
@@ -76,6 +84,7 @@ const CONFIG_RULES: MemberRules = {
   shields: ['an array', (value) => value == null || Array.isArray(value)],
   regions: ['an object', (value) => value == null || isObject(value)],
   gateways: ['an object', (value) => value == null || isObject(value)],
+  witnesses: ['an object', (value) => value == null || isObject(value)],
   region: ['a lowercase name', (value) => value == null || isName(value)],
   ca_certificate: ['PEM text', (value) => value == null || isString(value)],
   allow_private_addresses: [
@@ -98,6 +107,7 @@ export async function parseClientConfig(
   if (listed.format === 1 && (listed.shields ?? listed.regions)) {
     throw new TypeError('config.format is 1, but shields and regions need format 2');
   }
+  if (listed.witnesses) checkWitnesses(listed.format, listed.witnesses);
   for (const member of ['origins', 'shields'] as const) {
     listed[member]?.forEach((node, index) =>
       checkMembers(`config.${member}[${index}]`, node, NODE_RULES),
@@ -139,6 +149,19 @@ export async function parseClientConfig(
     throw new TypeError('config.verifier_key is not the online key of config.trust_root');
   }
   return { config, trustRoot };
+}
+
+function checkWitnesses(format: number, policy: WitnessPolicy): void {
+  if (format === 1) throw new TypeError('config.format is 1, but witnesses needs format 2');
+  checkMembers('config.witnesses', policy, WITNESS_POLICY_RULES);
+  policy.members.forEach((member, index) =>
+    checkMembers(`config.witnesses.members[${index}]`, member, WITNESS_RULES),
+  );
+  try {
+    checkWitnessPolicy(policy);
+  } catch (cause) {
+    throw new TypeError(`config.witnesses is invalid: ${getErrorMessage(cause)}`, { cause });
+  }
 }
 
 /** Unknown members are allowed here, as in a directory entry. */

@@ -37,6 +37,8 @@ import { MAX_ROOT_AGE_MS } from './protocol/verifier.js';
 import { warmUpVerifier } from './protocol/warm-up.js';
 import { findRegionPrior, readSystemTimeZone } from './region/region-prior.js';
 import type { ReviewFilter } from './review-index.js';
+import type { ForkProof } from './root-log/log-proof.js';
+import { RootAuditor, type RootLogStatus } from './root-log/root-auditor.js';
 import { BackgroundRequests, createProbeQuery } from './selection/background-requests.js';
 import { DirectoryCache, type DirectoryState } from './selection/directory-cache.js';
 import { type Attempt, Searcher } from './selection/searcher.js';
@@ -103,6 +105,10 @@ export interface ClientOptions {
   readonly onAttemptFailure?: (failure: AttemptFailure) => void;
   /** Called after each change of the trust root, also outside a lookup. Revalidate displayed answers then. */
   readonly onTrustChange?: () => void;
+  /** Called when an accepted root turns out to conflict with the public log. */
+  readonly onFork?: (fork: ForkProof) => void;
+  /** Replaces the timer of the check against that log. Call `checkLogIfDue` after the last requested delay. */
+  readonly scheduleLogCheck?: (delayMs: number) => void;
 }
 
 export interface LookupOptions {
@@ -150,6 +156,7 @@ export class FinchpostClient {
   readonly #hasShields: boolean;
   readonly #minTimeSource: TimeSource;
   readonly #keyEpochMonitor: KeyEpochMonitor;
+  readonly #auditor: RootAuditor | undefined;
   readonly #privateFetcher: PrivateFetcher | undefined;
   #lastSource: NodeEntry | undefined;
 
@@ -238,6 +245,20 @@ export class FinchpostClient {
       this.#searcher,
       this.#hasShields && this.#minTimeSource !== 'proof' ? 'origin_or_delegated' : 'origin',
     );
+    this.#auditor = config.witnesses
+      ? new RootAuditor({
+          config,
+          witnesses: config.witnesses,
+          isPrivate: !!privateResources,
+          hints,
+          clock,
+          fetch: fetchNode,
+          closeSignal: this.#closeController.signal,
+          getRecoveryEpoch: () => trustStore.verifier.recoveryEpoch,
+          scheduleCheck: options.scheduleLogCheck,
+          onFork: options.onFork,
+        })
+      : undefined;
     this.#keyEpochMonitor = new KeyEpochMonitor(config, readings, this.#time, hints, trustStore, {
       fetch: fetchNode,
       closeSignal: this.#closeController.signal,
@@ -282,6 +303,7 @@ export class FinchpostClient {
     await Promise.all([client.#time.loadState(), client.#keyEpochMonitor.loadState()]);
     // The timer lets a waiting lookup send its request first. Verification reports an error.
     setTimeout(() => void warmUpVerifier().catch(() => undefined));
+    setTimeout(() => void client.#auditor?.loadState());
     return client;
   }
 
@@ -392,6 +414,22 @@ export class FinchpostClient {
     this.#updateDirectory();
   }
 
+  /** Returns what the background checks against the public log have found. They need configured witnesses. */
+  async getLogStatus(): Promise<RootLogStatus> {
+    return (await this.#auditor?.getStatus()) ?? { pendingRootCount: 0, fork: undefined };
+  }
+
+  /** Checks all accepted roots against the public log now, instead of within 4 minutes. */
+  async checkLog(): Promise<RootLogStatus> {
+    await this.#auditor?.checkAllRoots();
+    return this.getLogStatus();
+  }
+
+  /** For the option `scheduleLogCheck`. */
+  async checkLogIfDue(): Promise<void> {
+    await this.#auditor?.checkIfDue();
+  }
+
   getStatus(): ClientStatus {
     const { trustRoot, floor } = this.trustStore.verifier;
     return addJsonConversion({
@@ -409,6 +447,7 @@ export class FinchpostClient {
     await Promise.all([
       this.#background.closeRequests(PROBE_DRAIN_TIMEOUT_MS),
       this.#keyEpochMonitor.awaitCheck(),
+      this.#auditor?.awaitCheck(),
     ]);
     this.#closeController.abort(new Error('client is closed'));
     this.options.fetch?.closeConnections?.();
@@ -464,6 +503,7 @@ export class FinchpostClient {
       lock: new AcceptanceLock(this.#store, this.#clock),
       lastSource: this.#lastSource,
       overtakenCountsByUrl: new Map<string, number>(),
+      onAccepted: tree === 'data' ? this.#auditor?.recordAnswer.bind(this.#auditor) : undefined,
     };
     const privateFetcher = tree === 'data' ? this.#privateFetcher : undefined;
     return (attempt: Attempt) =>

@@ -40,6 +40,8 @@ export { MAX_ROOT_AGE_MS, Verifier } from './protocol/verifier.js';
 export { type Redirects, type Resolution, resolveAddress } from './redirect.js';
 export { findRegionPrior, readSystemTimeZone } from './region/region-prior.js';
 export { countReviews, type ReviewCounts, type ReviewFilter } from './review-index.js';
+export type { ForkProof } from './root-log/log-proof.js';
+export type { RootLogStatus } from './root-log/root-auditor.js';
 export { findSellerId } from './seller-rules.js';
 export { IndexedDbStateStore } from './state/indexed-db-state-store.js';
 export {

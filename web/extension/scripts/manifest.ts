@@ -37,7 +37,7 @@ export function createManifest(browser: TargetBrowser, isForWebStore: boolean): 
     },
     options_ui: { page: 'consent.html', open_in_tab: true },
     // Without unlimitedStorage, a browser that is short of disk space may evict the version floor.
-    permissions: ['activeTab', 'storage', 'unlimitedStorage', 'webNavigation'],
+    permissions: ['activeTab', 'alarms', 'storage', 'unlimitedStorage', 'webNavigation'],
     incognito: 'not_allowed',
     content_scripts: [{ matches: PAGE_PATTERNS, js: ['content.js'], run_at: 'document_start' }],
     content_security_policy: {

@@ -4,6 +4,7 @@ import type {
   CompanyRecords,
   Redirects,
   ReviewFilter,
+  RootLogStatus,
   TimeSource,
 } from '@finchpost/client';
 import type { LookupMode } from './settings.js';
@@ -48,6 +49,8 @@ export interface SiteAnswer extends Omit<CompanyRecords, 'cursor' | 'redirect'>,
   /** What `reviews` match. `counts` covers all reviews. */
   readonly filter?: ReviewFilter | undefined;
   readonly nextPage?: PageCursor;
+  /** Whether any accepted root has conflicted with the public log, so that the key may sign forgeries. */
+  readonly hasLogConflict?: boolean;
   readonly resolution?: SiteResolution;
   readonly signedAt: number;
   readonly ageMs: number;
@@ -65,6 +68,7 @@ export interface Diagnostics {
     readonly floorVersion?: string;
     readonly region?: string;
     readonly mirrorCount: number;
+    readonly log: RootLogStatus;
   };
   readonly lastAnswer?: {
     readonly nodeId: string;
@@ -130,7 +134,7 @@ export interface AnswerNotification extends AnswerVersion {
   readonly candidateHosts: readonly string[];
 }
 
-/** `trust-change` tells all views that the worker has adopted another trust root. */
+/** `trust-change` tells all views that the worker has adopted another trust root, or found a conflict with the public log. */
 export type WorkerNotification = AnswerNotification | { readonly type: 'trust-change' };
 
 const MAX_SEND_COUNT = 3;

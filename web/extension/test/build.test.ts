@@ -30,6 +30,7 @@ for (const browser of TARGET_BROWSERS) {
       [
         [
           'activeTab',
+          'alarms',
           'storage',
           'unlimitedStorage',
           'webNavigation',

@@ -58,6 +58,7 @@ export interface QueryContext {
   readonly lastSource: NodeEntry | undefined;
   /** How often concurrent lookups have overtaken each node's answers in this search. */
   readonly overtakenCountsByUrl: Map<string, number>;
+  readonly onAccepted?: ((answer: AuthenticAnswer, node: NodeEntry) => void) | undefined;
 }
 
 /** An authentic answer whose time and version are still to be checked. */
@@ -176,6 +177,7 @@ export async function acceptResponse(
   );
   const freshness = await tryAcceptAnswer(context, answer, signer, clock, minVersion, attempt);
   if (freshness) {
+    context.onAccepted?.(answer, node);
     const { root, results } = answer;
     const { version, keyEpoch, timestamp: signedAt } = root;
     return { ...freshness, version, keyEpoch, signedAt, node, verificationMs, results };

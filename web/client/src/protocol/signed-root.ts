@@ -25,10 +25,14 @@ export interface SignedRoot extends EpochDocument {
 /** Parses a signed root without checking its signature. */
 export function parseSignedRoot(bytes: Uint8Array): SignedRoot {
   const note = parseSignedNote(bytes);
+  return { note, ...parseRootText(note.text) };
+}
+
+/** Parses the text of a root, which is also its entry in the public log. */
+export function parseRootText(text: string): Omit<SignedRoot, 'note'> {
   const [networkId = '', keyEpoch, version, timestamp, bucketBits, dataRoot, directoryRoot] =
-    matchFields(note.text, TEXT_PATTERN, 'signed root');
+    matchFields(text, TEXT_PATTERN, 'signed root');
   return {
-    note,
     networkId,
     keyEpoch: parseNumber(keyEpoch),
     version: parseNumber(version),

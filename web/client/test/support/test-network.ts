@@ -8,6 +8,8 @@ const ED25519_PKCS8_PREFIX = Buffer.from('302e020100300506032b657004220420', 'he
 
 export class TestKey {
   readonly verifierKey: string;
+  /** The contents of a key file. */
+  readonly privateKey: string;
   readonly #privateKey: KeyObject;
   readonly #id: Buffer;
 
@@ -25,6 +27,8 @@ export class TestKey {
       createPublicKey(this.#privateKey).export({ format: 'der', type: 'spki' }).subarray(-32),
     );
     this.#id = hashParts(Buffer.from(`${name}\n`), publicKey).subarray(0, 4);
+    const privateKey = joinParts(1, hashParts(Buffer.from(seed))).toString('base64');
+    this.privateKey = `PRIVATE+KEY+${name}+${this.#id.toString('hex')}+${privateKey}`;
     this.verifierKey = `${name}+${this.#id.toString('hex')}+${publicKey.toString('base64')}`;
   }
 

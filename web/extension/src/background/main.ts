@@ -32,6 +32,12 @@ import { DiagnosticsLog } from './diagnostics-log.js';
 import { DomainVersions } from './domain-versions.js';
 import { loadEncapsulation, loadGateways } from './encapsulation-loader.js';
 import { openClockDocument, readExternalClocks } from './external-clocks.js';
+import {
+  addLogCheckListener,
+  hasLogConflict,
+  LOG_CHECK_OPTIONS,
+  updateToolbarMark,
+} from './log-check.js';
 import { LookupRegistry } from './lookup-registry.js';
 import { createPrivateFetch, type HeaderListener } from './private-fetch.js';
 import { sessionStore } from './session-store.js';
@@ -103,7 +109,7 @@ async function openClient(): Promise<FinchpostClient> {
     if (isPrivate) Object.assign(config, { gateways: await loadGateways() });
     return isPrivate;
   });
-  const client = await FinchpostClient.openValidated(config, {
+  const client: FinchpostClient = await FinchpostClient.openValidated(config, {
     store,
     sessionStore,
     readExternalClocks,
@@ -122,7 +128,11 @@ async function openClient(): Promise<FinchpostClient> {
       if (failure.reason === 'clock') lastClockFailureMs = performance.now();
       log.recordFailure(failure);
     },
-    onTrustChange: () => void broadcastNotification({ type: 'trust-change' }),
+    onTrustChange: () => {
+      void broadcastNotification({ type: 'trust-change' });
+      void updateToolbarMark(client);
+    },
+    ...LOG_CHECK_OPTIONS,
   });
   domainVersions.defaultVersion = client.getStatus().floorVersion ?? 0n;
   return client;
@@ -164,7 +174,7 @@ async function handleLookup(request: LookupRequest): Promise<SiteAnswer | SiteFa
       const candidateHosts = [...new Set([...listCandidateHosts(host), answer.company])];
       void broadcastNotification({ type: 'answer', viewId, candidateHosts, keyEpoch, version });
     });
-    return answer;
+    return (await hasLogConflict(await getClient())) ? { ...answer, hasLogConflict: true } : answer;
   } catch (error) {
     log.recordError(getErrorMessage(error));
     return { kind: 'unavailable', cause: await getFailureCause(error, startMs) };
@@ -174,6 +184,8 @@ async function handleLookup(request: LookupRequest): Promise<SiteAnswer | SiteFa
 async function handleRevalidation({ keyEpoch, version, host }: Revalidation): Promise<boolean> {
   const client = await getClient().catch(() => undefined);
   if (!client?.isKeyEpochCurrent(BigInt(keyEpoch))) return false;
+  // The view's answer may predate the conflict, and so lack its warning.
+  if (await hasLogConflict(client)) return false;
   if (BigInt(version) >= (client.getStatus().floorVersion ?? 0n)) return true;
   return host !== undefined && BigInt(version) >= domainVersions.getVersion(host);
 }
@@ -222,6 +234,7 @@ async function handleDiagnostics(): Promise<Diagnostics> {
       floorVersion: floorVersion?.toString(),
       region,
       mirrorCount: mirrors.length,
+      log: await (await getClient()).getLogStatus(),
     };
     return { ...entries, status };
   } catch (error) {
@@ -249,6 +262,7 @@ chrome.runtime.onMessage.addListener((request: WorkerRequest, _sender, sendRespo
 });
 
 // A listener receives the event that started the worker only if it is registered at once.
+addLogCheckListener(getClient);
 setStartOnNavigation('automatic');
 void currentMode.then(setStartOnNavigation);
 

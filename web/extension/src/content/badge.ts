@@ -271,6 +271,7 @@ class BadgeOverlay {
       answer?.score,
       answer && isAbsence(answer),
       answer?.isScoreOnly,
+      answer?.hasLogConflict,
     ]);
     if (buttonKey === this.#buttonKey) return;
     this.#buttonKey = buttonKey;
@@ -303,6 +304,7 @@ function createStatus(state: ViewState): Child[] {
   if (state.kind === 'idle') return [getMessage('showReviews'), createIcon('comment')];
   if (state.kind === 'loading') return [getMessage('checking'), createIcon('spinner')];
   if (state.kind === 'unavailable') return [getMessage('cannotVerify'), createIcon('warning')];
+  if (state.answer.hasLogConflict) return [getMessage('logConflict'), createIcon('warning')];
   if (isAbsence(state.answer)) return [getMessage('noReviews'), createIcon('comment')];
   if (state.answer.isScoreOnly && state.answer.score === null)
     return [getMessage('noScore'), createIcon('comment')];

@@ -1,4 +1,4 @@
-import type { AttemptFailure, TimeSource } from '@finchpost/client';
+import type { AttemptFailure, ForkProof, TimeSource } from '@finchpost/client';
 import { type Diagnostics, requestDiagnostics } from '../messages.js';
 import { createElement, setChildren } from '../ui/dom.js';
 import { formatDecimal, getMessage, type MessageName } from '../ui/localization.js';
@@ -51,13 +51,25 @@ export class DiagnosticsView {
           versionFloor: status.floorVersion ?? getMessage('noVersionFloor'),
           region: status.region ?? getMessage('unknownRegion'),
           knownMirrors: String(status.mirrorCount),
+          uncheckedVersions: String(status.log.pendingRootCount),
         }),
+      status?.log.fork && createEvidenceLink(status.log.fork),
       createElement('h2', {}, getMessage('failures')),
       failures.length > 0
         ? createElement('ol', { class: 'reviews' }, ...failures.map(createFailure))
         : createElement('p', { class: 'empty muted' }, getMessage('noFailures')),
     );
   }
+}
+
+/** `finchpost verify` checks the file. It has versions and their times, but names no company. */
+function createEvidenceLink(fork: ForkProof): HTMLElement {
+  const href = URL.createObjectURL(new Blob([JSON.stringify(fork)], { type: 'application/json' }));
+  return createElement(
+    'a',
+    { class: 'link save-evidence', href, download: 'finchpost-fork.json' },
+    getMessage('saveEvidence'),
+  );
 }
 
 function createSection(title: string, rows: Partial<Record<MessageName, string>>): HTMLElement {

@@ -48,6 +48,7 @@ export class ReviewPanel {
     this.#age,
   );
   readonly #announcement = createElement('span', { class: 'visually-hidden', role: 'status' });
+  readonly #conflictWarning = createWarning('logConflict', getMessage('logConflictDetails'));
   #contentKey = '';
   #pageIndex = 0;
   /** The elements of the last answer, with their state. A hidden tab takes them off the screen. */
@@ -75,6 +76,8 @@ export class ReviewPanel {
   renderState(state: ViewState): void {
     const verified = state.kind === 'verified' ? state : undefined;
     this.#verification.hidden = !verified;
+    if (!verified?.answer.hasLogConflict) this.#conflictWarning.remove();
+    else if (!this.#conflictWarning.parentNode) this.#content.before(this.#conflictWarning);
     this.#verification.title = verified
       ? getMessage('verificationDetails', { version: verified.answer.version })
       : '';
@@ -173,7 +176,7 @@ export class ReviewPanel {
       this.#content,
       createSummary(answer),
       createResolutionNote(answer),
-      warning && createWarning(warning),
+      warning && createWarning('moderatorWarning', warning),
       counts &&
         createFilterControls(counts, filter ?? {}, (changed) => controller.applyFilter(changed)),
       answer.reviews.length > 0
@@ -252,12 +255,12 @@ function createWriteLink(company: string): HTMLElement | undefined {
     : undefined;
 }
 
-function createWarning(warning: string): HTMLElement {
+function createWarning(title: MessageName, warning: string): HTMLElement {
   return createElement(
     'div',
     { class: 'moderator-warning', role: 'note' },
     createIcon('warning'),
-    createElement('h3', {}, getMessage('moderatorWarning')),
+    createElement('h3', {}, getMessage(title)),
     createElement('p', { class: 'text', dir: 'auto', tabindex: '0' }, warning),
   );
 }

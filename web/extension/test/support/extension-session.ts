@@ -32,6 +32,8 @@ export interface SessionOptions extends LaunchOptions {
   /** The choice on the consent page: `automatic` by default, and none if null. */
   readonly lookupMode?: LookupMode | null;
   readonly profileDirectory?: string;
+  /** A script that runs first at each start of the worker. */
+  readonly workerPrelude?: string;
   readonly reviewLinks?: ReviewLinks;
 }
 
@@ -73,6 +75,10 @@ export class ExtensionSession {
       const path = join(directory, `${name}.js`);
       const stub = `chrome.i18n.getUILanguage = () => '${options.uiLanguage}';`;
       await writeFile(path, stub + (await readFile(path, 'utf8')));
+    }
+    if (options.workerPrelude) {
+      const path = join(directory, 'background.js');
+      await writeFile(path, options.workerPrelude + (await readFile(path, 'utf8')));
     }
     const profile = options.profileDirectory ?? createTemporaryDirectory();
     const launchBrowser = () =>
