@@ -68,6 +68,9 @@ public final class FinchpostClient implements Closeable {
     private final Semaphore searchPermits = new Semaphore(MAX_CONCURRENT_SEARCHES, true);
     private final ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor();
     private final Object closeLock = new Object();
+
+    // Guarded by closeLock.
+    private boolean isClosed;
     private final @Nullable EventLoops ownedEventLoops;
     private final HttpTransport transport;
     private final NodeFetcher fetcher;
@@ -251,7 +254,10 @@ public final class FinchpostClient implements Closeable {
     public void close() throws IOException {
         // Otherwise the shutdownNow of one call would interrupt another call that runs in a lookup's callback.
         synchronized (closeLock) {
-            releaseResources();
+            if (!isClosed) {
+                isClosed = true;
+                releaseResources();
+            }
         }
     }
 

@@ -67,13 +67,14 @@ class ShieldSelectionTest {
     }
 
     @Test
-    void clientsSoonReturnToARegionThatWasLostForLong() {
+    void clientsSoonReturnToTheirMeasuredRegionAfterALongLoss() {
         var clients = new SimulatedPopulation(fleet.addNodes(20), region -> region == 0, 200);
         fleet.setRegions(region -> region == 0, Behavior.SILENT);
-        clients.offerTraffic(70_000);
+        runLookupsFor(clients, 70_000);
+        assertThat(clients.computeRemoteShare()).isEqualTo(1);
         fleet.setRegions(region -> region == 0, Behavior.HONEST);
-        clients.offerTraffic(15_000);
-        clients.measureTraffic(5_000);
+        // Four probes, of which some join an unanswered handshake. Doubling intervals would send the next after 57 s.
+        runLookupsFor(clients, 33_000);
 
         assertThat(clients.computeRemoteShare()).isLessThan(0.01);
     }
@@ -126,6 +127,14 @@ class ShieldSelectionTest {
         fleet.time.advanceTime(3_000);
 
         assertThat(winners).singleElement().isIn(fleet.origins);
+    }
+
+    /** Adds no new clients. */
+    private void runLookupsFor(SimulatedPopulation clients, long durationMillis) {
+        double endMillis = fleet.time.nowMillis + (double) durationMillis;
+        while (fleet.time.nowMillis < endMillis) {
+            clients.runOneLookupEach();
+        }
     }
 
     private SimulatedDevice createDevice() {
