@@ -68,9 +68,7 @@ public final class FinchpostClient implements Closeable {
     private final Semaphore searchPermits = new Semaphore(MAX_CONCURRENT_SEARCHES, true);
     private final ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor();
     private final Object closeLock = new Object();
-
-    // Guarded by closeLock.
-    private boolean isClosed;
+    private final AtomicBoolean isClosed = new AtomicBoolean();
     private final @Nullable EventLoops ownedEventLoops;
     private final HttpTransport transport;
     private final NodeFetcher fetcher;
@@ -104,7 +102,7 @@ public final class FinchpostClient implements Closeable {
         hints = new HintStore(stateFile);
         fetcher = new NodeFetcher(transport, trust);
         var policyStore = new PolicyStore(hints);
-        PolicyState storedState = policyStore.loadState(trust.getLegacySelection());
+        PolicyState storedState = policyStore.loadState();
         Optional<String> regionPrior = storedState == null ? options.findRegionPrior() : Optional.empty();
         searcher = new Searcher(
                 options.usesPrivateLookups ? PrivateFetcher.adaptParameters(options.parameters) : options.parameters,
@@ -254,8 +252,7 @@ public final class FinchpostClient implements Closeable {
     public void close() throws IOException {
         // Otherwise the shutdownNow of one call would interrupt another call that runs in a lookup's callback.
         synchronized (closeLock) {
-            if (!isClosed) {
-                isClosed = true;
+            if (!isClosed.getAndSet(true)) {
                 releaseResources();
             }
         }

@@ -21,10 +21,10 @@ public final class PolicyStore {
         this.hints = hints;
     }
 
-    public @Nullable PolicyState loadState(LegacySelection legacy) {
+    public @Nullable PolicyState loadState() {
         return hints.loadHint(KEY, StoredPolicy.class)
                 .map(stored -> stored.state().withoutConnections())
-                .orElse(legacy.equals(LegacySelection.EMPTY) ? null : legacy.toPolicyState());
+                .orElse(null);
     }
 
     /** Does not block. */

@@ -3,25 +3,31 @@ package com.finchpost.client.state;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.finchpost.protocol.VerificationException;
+import com.finchpost.protocol.codec.Json;
 import com.finchpost.protocol.config.ConfigFormat;
 import com.finchpost.protocol.trust.TrustRoot;
 import com.finchpost.protocol.trust.TrustState;
 import com.finchpost.protocol.version.SignedRoot;
 import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.node.ObjectNode;
 
 /**
  * The contents of a state file.
  *
  * @param recoveryEpoch the newest recovery that was adopted, or 0; floors from earlier epochs are void
  * @param floor the highest signed root that was accepted
+ * @param selection unused; release 0.6.0 refuses a file without it
  */
 record StoredState(
         int format,
         String trustRoot,
         long recoveryEpoch,
         @Nullable String floor,
-        LegacySelection selection) {
+        ObjectNode selection) {
     private static final int FORMAT = 1;
+    private static final ObjectNode EMPTY_SELECTION = Json.decode(
+            "{\"region_expires_at\":0,\"preferred_urls\":[],\"latency_millis\":45,\"penalties\":[]}".getBytes(UTF_8),
+            ObjectNode.class);
 
     StoredState {
         ConfigFormat.checkFormat(format, FORMAT);
@@ -34,7 +40,7 @@ record StoredState(
                 trust.trustRoot().getEncoded().toUtf8(),
                 recoveryEpoch,
                 floor == null ? null : floor.getEncoded().toUtf8(),
-                LegacySelection.EMPTY);
+                EMPTY_SELECTION);
     }
 
     /** Verifies every signature whose key the file names, so that a damaged floor is refused and not lowered. */

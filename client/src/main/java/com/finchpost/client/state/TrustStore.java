@@ -26,7 +26,6 @@ import org.jspecify.annotations.Nullable;
 public final class TrustStore {
     private final TrustRoot configuredRoot;
     private final @Nullable StateFile file;
-    private final LegacySelection legacySelection;
 
     /** Replaces the lock of {@link #file} if that is null. */
     private final Semaphore memoryLock = new Semaphore(1, true);
@@ -48,11 +47,6 @@ public final class TrustStore {
             // Also when the configured root is newer: only the chain between them shows whether the floor is void.
             snapshot = decodeSnapshot(file, stored, snapshot);
         }
-        legacySelection = stored == null ? LegacySelection.EMPTY : stored.selection();
-    }
-
-    public LegacySelection getLegacySelection() {
-        return legacySelection;
     }
 
     public TrustSnapshot getSnapshot() {

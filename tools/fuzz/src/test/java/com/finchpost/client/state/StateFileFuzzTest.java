@@ -9,6 +9,7 @@ import com.finchpost.client.policy.NodeDirectory;
 import com.finchpost.client.policy.PolicyAction;
 import com.finchpost.client.policy.PolicyEvent;
 import com.finchpost.client.policy.PolicyParameters;
+import com.finchpost.client.policy.PolicyState;
 import com.finchpost.client.policy.SelectionPolicy;
 import com.finchpost.fuzz.Seeds;
 import com.finchpost.protocol.codec.Json;
@@ -26,16 +27,9 @@ class StateFileFuzzTest {
     private static Path directory;
 
     static Stream<byte[]> listStates() {
-        String url = Seeds.MIRROR.url();
-        var selection = new LegacySelection(
-                "europe",
-                Long.MAX_VALUE,
-                List.of(url),
-                30,
-                List.of(new LegacySelection.StoredPenalty(url, Long.MAX_VALUE, 2)));
         return Stream.of(Seeds.ROOT, null)
                 .map(floor -> StoredState.of(new TrustState(Seeds.NETWORK.trustRoot(), floor), 0))
-                .map(state -> Json.encode(new StoredState(1, state.trustRoot(), 0, state.floor(), selection)));
+                .map(Json::encode);
     }
 
     /** A state file is refused by name, or yields the configured trust root. Reading never changes it. */
@@ -43,19 +37,8 @@ class StateFileFuzzTest {
     @FuzzTest
     void fuzzStateFile(byte[] input) throws IOException {
         Path file = Files.write(directory.resolve("state.json"), input);
-        var nodes = new NodeDirectory(List.of(), List.of(Seeds.MIRROR.toAddress()));
         try {
             var store = new TrustStore(Seeds.NETWORK.trustRoot(), StateFile.open(file));
-            var policy = new SelectionPolicy(
-                    PolicyParameters.DEFAULT,
-                    nodes,
-                    null,
-                    null,
-                    store.getLegacySelection().toPolicyState(),
-                    1,
-                    0);
-            assertTrue(policy.handleEvent(new PolicyEvent.LookupStarted(1), 0).stream()
-                    .anyMatch(PolicyAction.StartAttempt.class::isInstance));
             TrustState state = store.getState();
             assertEquals(Seeds.NETWORK.trustRoot().policy(), state.trustRoot().policy());
             StoredState next = StoredState.of(state, 0);
@@ -66,5 +49,28 @@ class StateFileFuzzTest {
         assertArrayEquals(input, Files.readAllBytes(file));
         // Overwriting a file makes ext4 flush it, which would limit the fuzzer's rate.
         Files.delete(file);
+    }
+
+    static Stream<byte[]> listPolicyStates() {
+        String url = Seeds.MIRROR.url();
+        var expiries = List.of(new PolicyState.Expiry(url, Long.MAX_VALUE));
+        return Stream.of(Json.encode(new PolicyState(
+                List.of(url), expiries, expiries, "europe", 30, "europe", List.of(30L), 0, 0, List.of(), 0, 0)));
+    }
+
+    /** No stored policy state keeps a lookup from asking a mirror. */
+    @MethodSource("listPolicyStates")
+    @FuzzTest
+    void fuzzPolicyState(byte[] input) {
+        PolicyState state;
+        try {
+            state = Json.decode(input, PolicyState.class);
+        } catch (IllegalArgumentException _) {
+            return;
+        }
+        var nodes = new NodeDirectory(List.of(), List.of(Seeds.MIRROR.toAddress()));
+        var policy = new SelectionPolicy(PolicyParameters.DEFAULT, nodes, null, null, state, 1, 0);
+        assertTrue(policy.handleEvent(new PolicyEvent.LookupStarted(1), 0).stream()
+                .anyMatch(PolicyAction.StartAttempt.class::isInstance));
     }
 }
