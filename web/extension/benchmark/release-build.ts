@@ -16,7 +16,10 @@ export async function buildRelease(
 ): Promise<string> {
   const directory = createTemporaryDirectory();
   const configPath = join(directory, 'client.json');
-  await writeFile(configPath, JSON.stringify(config));
+  // An earlier revision rejects the members that it does not know.
+  const parserText = await readFile(join(checkoutDirectory, 'web/client/src/config.ts'), 'utf8');
+  const members = Object.entries(config).filter(([name]) => parserText.includes(name));
+  await writeFile(configPath, JSON.stringify(Object.fromEntries(members)));
   const buildArguments = ['--release', '--config', configPath, '--output', directory];
   await runCommand(
     'npm',
