@@ -19,6 +19,7 @@ that time; [docs/performance.md](../docs/performance.md) has the current ones. [
 - [Forwarding or direct routing](routing.md)
 - [Extension design](extension-design.md)
 - [Where the extension's lookup spends its time](extension-lookup.md)
+- [The phases of the extension's p99](extension-phases.md)
 - [Recognising shops](shop-detection.md)
 - [The extension's languages](extension-languages.md)
 - [A second verifier, in TypeScript](typescript-verifier.md)

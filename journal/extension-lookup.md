@@ -82,7 +82,7 @@ among paused tabs had each been added since the first pass. These are medians of
 
 A new client gains less: the time before its first `fetch` fell from 18.9 to 15.7 ms, and that after its time proof has verified from 23.2 to 19.6.
 That run had no delegated proof yet. A profile of 10 new clients with shields shows only cold code: 9.8 ms in the first verification, of which zstd takes 2.8, 1.6 ms in the first URL parse,
-and 2.4 ms in aborting the losers. A warm-up that verifies a whole sample answer might gain 5 ms, and was not tried.
+and 2.4 ms in aborting the losers.
 
 | Not done | Why |
 |---|---|
@@ -110,4 +110,4 @@ Now a known mirror is found by a text search, and a draw decodes one region. A f
 The target of 20 ms is still missed on the busy machine. With a running worker the answer arrives 80 ms before parsing ends, so the lookup is not the cause: the badge follows after 22 ms (30 before, within the noise).
 Building the host and the overlay takes 10 ms, and the first layout, which includes the page's own, 12. With a closed connection the answer arrives as parsing ends, waits 30 ms for the page's thread, and the badge follows after 55 ms (65 before).
 
-`early-overlay.patch` builds the overlay and loads its fonts while the page is parsed, which could hide up to the 10 ms and part of the layout. Its only run was void, at a load average of 120, and it has not passed the browser tests.
+The [fourth pass](extension-phases.md) moved that work before the end of parsing.
