@@ -40,6 +40,20 @@ class RequestLimitsTest extends ServerFixture {
     private static final String HELLO = "GET /hello HTTP/1.0\r\n\r\n";
 
     @Test
+    void http1ConnectionOutlastsTheRequestTimeoutAfterItsFirstResponse() throws IOException {
+        HttpServer server = startServer(SHORT_TIMEOUT);
+        Socket socket = openSocket(server, "127.0.0.1");
+        socket.getOutputStream().write("GET /healthz HTTP/1.1\r\n\r\n".getBytes(US_ASCII));
+        for (int index = 0; index < 2; index++) {
+            // Returns when the request timeout has closed a silent connection.
+            assertThat(exchangeRawText(server, "")).isEmpty();
+        }
+
+        socket.getOutputStream().write(HELLO.getBytes(US_ASCII));
+        assertThat(new String(socket.getInputStream().readAllBytes(), US_ASCII)).endsWith("hello");
+    }
+
+    @Test
     void headRequestIsChargedLikeGet() throws IOException {
         HttpServer server = startServer(ServerConfig.ofLoopback(0).withUplinkMbps(0.1));
         server.getRouter()

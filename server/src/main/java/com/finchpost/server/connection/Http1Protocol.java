@@ -50,6 +50,9 @@ final class Http1Protocol extends ChannelInboundHandlerAdapter implements Connec
     private boolean previousHeadHadNoBody;
     private boolean decodedSinceReadComplete;
 
+    /** The first read completes twice, because the {@link ProtocolDetector} also signals that when it is removed. */
+    private boolean hasDetectorCompleted;
+
     private Http1Protocol(Connection connection) {
         this.connection = connection;
         this.channel = connection.channel;
@@ -81,6 +84,10 @@ final class Http1Protocol extends ChannelInboundHandlerAdapter implements Connec
 
     @Override
     public void channelReadComplete(ChannelHandlerContext context) {
+        if (!hasDetectorCompleted) {
+            hasDetectorCompleted = true;
+            return;
+        }
         if (!decodedSinceReadComplete && exchange == null) {
             connection.markHeadIncomplete();
         }
