@@ -5,8 +5,8 @@ import java.util.function.LongSupplier;
 
 /** A token bucket that starts full, and is refilled by the passing time and by {@link #addTokens}. Thread-safe. */
 public final class TokenBucket {
-    private final double capacity;
     private final LongSupplier nanoTime;
+    private double capacity;
     private double tokensPerSecond;
     private double balance;
     private long refillNanos;
@@ -58,6 +58,12 @@ public final class TokenBucket {
     public synchronized long forceAcquire(double count) {
         balance = getBalance() - count;
         return balance >= 0 ? 0 : (long) (-balance / tokensPerSecond * 1e9);
+    }
+
+    /** A lower capacity discards the tokens above it, and a higher one adds none. */
+    public synchronized void setCapacity(double capacity) {
+        this.capacity = capacity;
+        balance = Math.min(balance, capacity);
     }
 
     /** The new rate also applies to the time since the previous call of another method. */

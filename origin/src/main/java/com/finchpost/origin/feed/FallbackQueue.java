@@ -8,6 +8,7 @@ import com.finchpost.replica.feed.FeedLog;
 import com.finchpost.replica.feed.Payload;
 import com.finchpost.replica.feed.Topics;
 import com.finchpost.server.HttpException;
+import com.finchpost.transport.TokenBucket;
 import com.google.common.base.Ticker;
 import com.google.common.collect.Maps;
 import java.util.ArrayList;
@@ -75,7 +76,7 @@ final class FallbackQueue {
     private final Map<String, Waiter> waitersByMirror = new HashMap<>();
     private final Map<String, Long> priorityNanosByMirror = new HashMap<>();
 
-    private double budgetBytes;
+    private final TokenBucket budgetBytes = TokenBucket.ofCapacity(0);
 
     /** What was sent beyond the budget. */
     private double debtBytes;
@@ -150,7 +151,7 @@ final class FallbackQueue {
     /** Adds the minimum budget while no version does. */
     private synchronized void creditIdleBudget() {
         if (ticker.read() - creditedNanos > MILLISECONDS.toNanos(MAX_WAIT_MILLIS)) {
-            creditBudget(takeMinimumBudget(), Math.max(budgetBytes, MAX_BATCH_BYTES));
+            creditBudget(takeMinimumBudget(), Math.max(budgetBytes.getBalance(), MAX_BATCH_BYTES));
         }
     }
 
@@ -170,10 +171,11 @@ final class FallbackQueue {
     private void creditBudget(double totalBytes, double maxBudgetBytes) {
         // Announcements and the debt share one half, so that waiting payloads always get the other.
         double byteCount = totalBytes - announcements.refillBudget(totalBytes / (debtBytes > 0 ? 4 : 2));
-        double repaidBytes =
-                Math.min(debtBytes, Math.max(byteCount - totalBytes / 2, budgetBytes + byteCount - maxBudgetBytes));
+        double repaidBytes = Math.min(
+                debtBytes, Math.max(byteCount - totalBytes / 2, budgetBytes.getBalance() + byteCount - maxBudgetBytes));
         debtBytes -= repaidBytes;
-        budgetBytes = Math.min(budgetBytes + byteCount - repaidBytes, maxBudgetBytes);
+        budgetBytes.setCapacity(maxBudgetBytes);
+        budgetBytes.addTokens(Math.max(0, byteCount - repaidBytes));
     }
 
     private double takeMinimumBudget() {
@@ -185,12 +187,12 @@ final class FallbackQueue {
     private void serveWaiters() {
         List<Runnable> completions = new ArrayList<>();
         synchronized (this) {
-            if (budgetBytes <= 0) {
+            if (budgetBytes.getBalance() <= 0) {
                 return;
             }
             var queue = new PriorityQueue<>(SERVICE_ORDER);
             queue.addAll(waitersByMirror.values());
-            while (budgetBytes > 0 && !queue.isEmpty()) {
+            while (budgetBytes.getBalance() > 0 && !queue.isEmpty()) {
                 Waiter waiter = queue.remove();
                 List<Payload> batch = selectBatch(waiter);
                 if (batch == null) {
@@ -201,8 +203,9 @@ final class FallbackQueue {
                     priorityNanosByMirror.put(waiter.mirror().id(), ticker.read());
                 }
                 double byteCount = (double) Payload.sumLengths(batch);
-                debtBytes += Math.max(0, byteCount - budgetBytes);
-                budgetBytes = Math.max(0, budgetBytes - byteCount);
+                double coveredBytes = Math.min(byteCount, budgetBytes.getBalance());
+                budgetBytes.forceAcquire(coveredBytes);
+                debtBytes += byteCount - coveredBytes;
                 usageByMirror.merge(
                         waiter.mirror().id(),
                         byteCount / (1 + waiter.mirror().shards().size()),
@@ -219,12 +222,13 @@ final class FallbackQueue {
         if (debtBytes == 0 && !waiter.isDelisted()) {
             return log.readBatch(waiter.firstVersions(), MAX_BATCH_BYTES);
         }
-        int maxBytes = (int) Math.min(MAX_BATCH_BYTES, budgetBytes);
+        double balance = budgetBytes.getBalance();
+        int maxBytes = (int) Math.min(MAX_BATCH_BYTES, balance);
         List<Payload> batch = log.readBatch(waiter.firstVersions(), maxBytes);
-        if (Payload.sumLengths(batch) <= budgetBytes) {
+        if (Payload.sumLengths(batch) <= balance) {
             return batch;
         }
         batch = log.readBatch(Maps.filterKeys(waiter.firstVersions(), topic -> topic == Topics.GLOBAL), maxBytes);
-        return batch.isEmpty() || Payload.sumLengths(batch) > budgetBytes ? null : batch;
+        return batch.isEmpty() || Payload.sumLengths(batch) > balance ? null : batch;
     }
 }
