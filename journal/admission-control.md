@@ -349,3 +349,60 @@ eight times the capacity. Over both stages, 0.6.0 failed 7 audits, 18 operator r
 
 Not counting "busy" as a failure would keep a mirror online that never answers, and a grace period would only bound that gain. An audit instead repeats its lookup within its usual 5 s,
 and only a verified answer passes. A current mirror also serves the origin's address from the share of known addresses.
+
+## First handshakes
+
+Up to 11 of 112 operator requests failed in an overload, all of them scrapes. An address became known by its first request, so we concluded that a scraper which first connected during the overload
+competed with the browsers, lost, and stayed unknown. A restarted node has the same problem with every writer.
+
+| Option | Why, or why not |
+|---|---|
+| A second port, or a list of addresses | Not built: the default would stay wrong |
+| A marker in ALPN | Not built: Prometheus cannot send it, and it may be in the ClientHello's second packet |
+| Recognising browsers by their extensions | Not built: it breaks with their releases |
+| Dividing handshakes equally among TLS fingerprints | Not built: one address could invent any number of them |
+| **A small budget per fingerprint, spent in the share of known addresses** | Chosen. A stampede empties only its own budgets, and invented fingerprints gain one address's share |
+
+The fingerprint is the list of cipher suites. Our own three kinds of client order theirs differently; the benchmark's scraper is one of them, and `ConnectionAdmissionTest` also uses the JDK's TLS.
+With this and the longer backlog below, 0 of 112 requests failed (the small form with two shields, one run, busy machine). A browser whose list is rare gains a few handshakes.
+
+**The listen backlog of 128 was wrong once refusals had become cheap.** Of 200 clients of a slow loop, 192 timed out after 1 s, because the kernel had dropped SYNs or the refusals came late; with 1,024, three did.
+It also [idled a shield's cores](shield-capacity.md#eight-cores).
+
+## A flood's first seconds
+
+At a flood's start nobody has been served, so everybody is equal. Charging refusals had failed above because the charge could reach 50 pages and never expired. Now a client's last four requests count as service,
+and decay in 2 s. The bound keeps the long-term shares, and the decay keeps an unlucky browser from falling behind for good. Clients' lookups within 1 s:
+
+| Requests counted | Simulated, first 5 s | Simulated, 60 s | `bench flood --duration 45` |
+|---|---|---|---|
+| 0 | 0.680 | 0.973 | 0.946 (one run, busy machine) |
+| **4** | 0.928 | 0.987 | 0.982 to 0.984 (six runs, beside two other benchmarks) |
+| 8 | 0.932 | 0.991 | |
+
+The flooders' shares stayed at 0.95 to 1.10 of the mean.
+
+## Refusing at accept
+
+The first runs of `bench overload --limits processors` collapsed. Browsers opened four or five connections per lookup, nearly all were refused, and the refusals took 28% of the mirrors' time: each was registered with
+a loop, read, queued, expired and closed. `HandshakeLimit` now finds the rate of handshakes that the processor serves, and the listening socket closes the rest after one short read for the fingerprint.
+
+Four mirrors with a share of one processor, which serves 300 to 400 lookups/s; stages of 12 s; three alternating runs of `ca5af056` and `6987ae5d`, beside two other benchmarks on 32 cores:
+
+| | Timely goodput at 2x | At 8x | Success within 10 s at 2x | At 8x | Failed operator requests | Failed audits |
+|---|---|---|---|---|---|---|
+| Before | 0.20, 0.41, 0.10 | 0.12, 0.65, 0.21 | 0.19, 0.63, 0.14 | 0.08, 0.22, 0.07 | 2, 0, 3 | 1, 1, 0 |
+| At accept | 0.27, 0.91, 0.14 | 1.00, 0.19, 0.54 | 0.57, 0.86, 0.31 | 0.35, 0.12, 0.21 | 0, 2, 1 | 0, 0, 0 |
+
+The mean goodput rose from 0.28 to 0.51, against a higher capacity, but the runs overlap and **the target of 0.7 is missed.** Where the mirrors' time went at 8x (one profile each, busy machine):
+
+| | Before | At accept |
+|---|---|---|
+| Event loops | 48% | 45% |
+| ... accepting and refusing at the listening socket | | 21%, of which 15% are `accept`, `read` and `close` |
+| The optimising compiler | 20% | 26% |
+| Sync, applying edits and collections | 22% | 13% |
+| Store reads for lookups | 3% | 9% |
+
+What stands in the way is the kernel's cost of a refused connection, times the clients' connection attempts. The compiler is the likely cause of the spread: an overload runs new code paths, and on a thirteenth of a
+processor their compilation outlasts a stage. Not accepting at all would be free, but it also locks out operators, and clients take silence for a failure and ask the origin. It was not built.

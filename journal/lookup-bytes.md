@@ -88,9 +88,17 @@ a page the client saw, and a mirror can choose that state among five minutes of 
 ### Handshakes and hedges
 
 - Chromium decompresses certificates only with Brotli, which would add a native library to every mirror. Resumed handshakes send no certificate, so the real gain is well below the bound. It was not built.
+- Brotli saves a median of 23% on 76 pairs of one authority's real root certificates, which stand in for a chain. That is 800 B of the reference chain, so 1.6% of the reference traffic's bytes and 5% of browsing's
+  if no handshake were resumed.
+- Resumption is in the product. It saves 3.5 KB per resumed handshake, so without it the two workloads would need up to 7% and 22% more bytes (calculated from the handshakes above).
 - A cancellation takes a round trip, and an answer leaves in one write. So it can only stop a request that waits in the mirror's queue or for a holder. The browser model sends no cancellation, and its figures include every loser.
 - Browsing traffic is different: over a third of its bytes are second attempts and handshakes. Those buy the p99, and belong to the [selection policy](client-policy.md).
 
 ## What would reach 2.8 shares
 
 Review text is 89% of an answer, so only less text does: a first page of about 15 reviews instead of 20, or an uplink of 49 Mbit/s. Both change the workload or the machine, not the software.
+
+## Memory of 3,000 connections
+
+A mirror with 30,000 records and its default JVM options had 220 MiB of anonymous memory with 100 HTTP/2 connections over TLS, and 264 MiB with 3,000, each after at least 30,000 lookups (one run). Of that, 23 MiB are heap.
+At 60M records the heap is at its limit anyway, so the connections would add about 20 MiB to the 488 to 524 that were measured there. That is calculated, and misses 512 MiB by up to 6%.

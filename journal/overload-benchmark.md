@@ -30,6 +30,7 @@ A high share flatters a circuit breaker that a client's lookups share.
 - A ratio of all answers within 10 s came to 1.9, because lookups of a 12 s stage were answered after it. `success_ratio` replaced it.
 - A short stage flatters the first multiple: the uplink's burst allowance and the unspent retry budgets gave the old rules 0.79 in 12 s, although the median wait was over 3 s by then.
 - On four cores the optimising compiler took more than the generator's event loop. The small form turns it off.
+- The calibration followed a warm-up of 1,500 lookups, and found 66 lookups/s where a later stage served 222. Twice that was no overload. The warm-up now offers 2,000 a second for 30 s.
 - The calibration's skipped arrivals passed through the generator's throttle, which reported a stall.
 
 ## The old rules

@@ -36,7 +36,49 @@ The roofline is bare Netty, at 1.1 to 1.3 times nginx on one core. The largest p
 | zstd's fastest strategy with a table of 2^14 entries | 22 to 30% less time for 0 to 3% more bytes, so about 2% of a lookup | No: [bytes are scarcer](lookup-bytes.md) |
 | Another TLS provider | Not tried. The handshake's largest part is X25519 in BoringSSL's assembly | |
 
-## Open
+## Eight cores
 
-With handshakes, eight cores were as little as 65% busy at 36,000 lookups/s, while the same clients got 58,000 from nginx. So something in the mirror is serial. That run was not profiled.
-The first suspect is the single listening socket, which one busy event loop accepts from; nginx had one per worker. Four cores already carry a shield's load almost three times over.
+With handshakes, eight cores were as little as 65% busy. **We suspected the single acceptor; it was the listen backlog.** More than 128 clients connected at once, and the kernel's dropped SYNs cost each 1 s.
+Three alternating invocations on an idle machine, with `--no-peers --warmup 10`; the median of each, and its lowest utilisation:
+
+| Backlog | Thousand lookups/s | Cores busy |
+|---|---|---|
+| 128 (`beebea46`) | 33.0, 34.8, 45.0 | 66%, 68%, 72% |
+| 1,024 (`d3ac7c44`) | 50.3, 40.2, 38.2 | 91%, 90%, 85% |
+
+The utilisation is resolved, but the throughput is not: the ranges overlap. The median of 40,200 is 0.64 of eight times the 7,900 that one core reached earlier, so **the target of 0.8 is still missed.**
+A profile of this form on four cores showed no lock and no contended counter. It had the seeding's compaction at 17% and the first reads of an empty page file at 18%, which runs with peers have behind them.
+nginx itself reached only 0.62, probably because 23 polling client threads share the host's caches and memory with the server. Separating those needs clients on other machines.
+
+## Where one core's time goes
+
+`bench mirror --workloads ZIPF --duration 7`, 1M records, 300 edits/s; the mean of three profiles of 5 s each, with priority on a busy machine. The mirror served 12,500 lookups/s, or 80 µs each, beside nginx's 34 µs.
+The limit is bare Netty's 28 µs in the same runs, plus applying the edits; the target allows 49 µs.
+
+| Part | Share | µs | With `AnswerCache` | Limit, µs |
+|---|---|---|---|---|
+| Kernel, on the event loop | 19.5% | 16 | 20.0% | Together 28 |
+| TLS | 9.9% | 8 | 9.1% | |
+| Netty, HTTP/2 and admission | 19.3% | 15 | 20.7% | |
+| Building an answer from cached entries | 15.2% | 12 | 11.6% | 1, for one copy |
+| Misses: zstd | 7.6% | 6 | 8.3% | 0, if only the origin compressed |
+| Misses: reading the trie and replaying its log | 6.2% | 5 | 5.2% | 0 |
+| Misses: values, outlines, the page file, thread changes | 10.6% | 8 | 10.2% | 0 |
+| Applying edits | 4.0% | 3 | 4.3% | 3 |
+| Young collections | 3.6% | 3 | 2.6% | 0 |
+| Compaction, the compiler and the rest | 4.0% | 3 | 8.1% | 1 |
+
+Admission is 0.2%, so fair queueing did not cause the fall from 0.57 to 0.50 times nginx. One commit gave 0.43 to 0.54 in three invocations, which is more than that difference; 0.6.0 was not run again.
+
+**The largest part that no trade-off protects is building answers.** `AnswerCache` keeps a version's first distinct answers, up to 1/64 of the heap, once the version has had 512. Its own gain is 4.6 points in the profiles.
+In three alternating invocations with 500,000 records, beside two other benchmarks, the ratio to nginx went from 0.43, 0.44 and 0.54 to 0.49, 0.63 and 0.54, and that to bare Netty from 0.36–0.48 to 0.50–0.58.
+The heap reaches its limit sooner: anonymous memory was 482 to 492 MiB, against 427 to 489.
+
+**What stands in the way of 0.7** is that no other part exceeds a tenth, and a lookup must lose another 15% even on an idle machine. Estimated from the profile, and not built:
+
+| Idea | Gain | Cost |
+|---|---|---|
+| A new review in a raw block before the old compressed blocks | 4% | 3% more bytes per edited page, and bytes are scarcer |
+| Outlines from the trie that the apply thread holds | 2% | Pages would still need the trie |
+| Sending from the mapping without a copy | 4% | A fault in the mapping would end the process |
+| Encoding the constant response headers once | 1.4% | HPACK state outside Netty |

@@ -40,6 +40,18 @@ class AdmissionKnownIssuesTest {
                 .isInstanceOf(AssertionError.class);
     }
 
+    /** A client of 0.6.0 makes ten attempts per lookup at twice the capacity. */
+    @Test
+    void retriesOfOldClientsLeaveTheUplinkToAnswers() {
+        Source clients = new Source(TrafficClass.CLIENT, 0, 10_000, 10_000, 10_000);
+        clients.overheadBytes = 120;
+        simulation.runTraffic(clients);
+        assertThat(clients.getUplinkShare()).isGreaterThan(0.7);
+
+        assertThatThrownBy(() -> assertThat(clients.getUplinkShare()).isGreaterThan(0.9))
+                .isInstanceOf(AssertionError.class);
+    }
+
     @Test
     void floodWhoseRefusalsAloneExceedTheUplinkLeavesOtherClientsServed() {
         Source flooders = new Source(TrafficClass.CLIENT, 0, 10_000, 18_000, 10_000);

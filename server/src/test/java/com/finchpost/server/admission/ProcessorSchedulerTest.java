@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.ArrayList;
 import java.util.List;
@@ -135,6 +136,17 @@ class ProcessorSchedulerTest {
         }
         runLoop(2);
         assertThat(decisions).hasSize(200).contains(true);
+    }
+
+    /** An expected failure for docs/known-issues.md: 4 attempts per lookup at 8 times the capacity, each 2% of an answer. */
+    @Test
+    void retriesOfAStampedeLeaveTheProcessorToAnswers() {
+        Source clients = new Source(ServiceClass.CLIENT, 32_000, 0, 100_000);
+        runLoop(5, clients);
+        assertThat(clients.timelyCount).isPositive();
+
+        assertThatThrownBy(() -> assertThat(clients.timelyCount).isGreaterThan(5 * 700))
+                .isInstanceOf(AssertionError.class);
     }
 
     @Test
