@@ -384,7 +384,7 @@ The flooders' shares stayed at 0.95 to 1.10 of the mean.
 
 ## Refusing at accept
 
-The first runs of `bench overload --limits processors` collapsed. Browsers opened four or five connections per lookup, nearly all were refused, and the refusals took 28% of the mirrors' time: each was registered with
+The first runs of `bench overload --limits processors` collapsed. Browsers opened four or five connections per lookup, nearly all were refused, and the refusals took about 28% of the mirrors' time: each was registered with
 a loop, read, queued, expired and closed. `HandshakeLimit` now finds the rate of handshakes that the processor serves, and the listening socket closes the rest after one short read for the fingerprint.
 
 Four mirrors with a share of one processor, which serves 300 to 400 lookups/s; stages of 12 s; three alternating runs of `ca5af056` and `6987ae5d`, beside two other benchmarks on 32 cores:

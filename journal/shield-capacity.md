@@ -47,7 +47,7 @@ Three alternating invocations on an idle machine, with `--no-peers --warmup 10`;
 | 1,024 (`d3ac7c44`) | 50.3, 40.2, 38.2 | 91%, 90%, 85% |
 
 The utilisation is resolved, but the throughput is not: the ranges overlap. The median of 40,200 is 0.64 of eight times the 7,900 that one core reached earlier, so **the target of 0.8 is still missed.**
-A profile of this form on four cores showed no lock and no contended counter. It had the seeding's compaction at 17% and the first reads of an empty page file at 18%, which runs with peers have behind them.
+A profile of this form on four cores showed no lock and no contended counter. It had the seeding's compaction at 17% and misses at 18%, because no saving of answers for the peers had filled the page file.
 nginx itself reached only 0.62, probably because 23 polling client threads share the host's caches and memory with the server. Separating those needs clients on other machines.
 
 ## Where one core's time goes
@@ -70,11 +70,11 @@ The limit is bare Netty's 28 µs in the same runs, plus applying the edits; the 
 
 Admission is 0.2%, so fair queueing did not cause the fall from 0.57 to 0.50 times nginx. One commit gave 0.43 to 0.54 in three invocations, which is more than that difference; 0.6.0 was not run again.
 
-**The largest part that no trade-off protects is building answers.** `AnswerCache` keeps a version's first distinct answers, up to 1/64 of the heap, once the version has had 512. Its own gain is 4.6 points in the profiles.
+**The largest part that no trade-off protects is building answers.** `AnswerCache` keeps a version's first distinct answers, up to 1/64 of the heap, once the version has had 512. Its own gain is 4.6 points in the profiles, which those runs' throughput did not resolve (0.43 and 0.44 times nginx).
 In three alternating invocations with 500,000 records, beside two other benchmarks, the ratio to nginx went from 0.43, 0.44 and 0.54 to 0.49, 0.63 and 0.54, and that to bare Netty from 0.36–0.48 to 0.50–0.58.
 The heap reaches its limit sooner: anonymous memory was 482 to 492 MiB, against 427 to 489.
 
-**What stands in the way of 0.7** is that no other part exceeds a tenth, and a lookup must lose another 15% even on an idle machine. Estimated from the profile, and not built:
+**What stands in the way of 0.7** is that no other part exceeds a tenth, and a lookup must lose about 12% more even on an idle machine. Estimated from the profile, and not built:
 
 | Idea | Gain | Cost |
 |---|---|---|
