@@ -31,6 +31,7 @@ A high share flatters a circuit breaker that a client's lookups share.
 - A short stage flatters the first multiple: the uplink's burst allowance and the unspent retry budgets gave the old rules 0.79 in 12 s, although the median wait was over 3 s by then.
 - On four cores the optimising compiler took more than the generator's event loop. The small form turns it off.
 - The calibration followed a warm-up of 1,500 lookups, and found 66 lookups/s where a later stage served 222. Twice that was no overload. The warm-up now offers 2,000 a second for 30 s.
+  That suffices for four mirrors, but not for the default eight on a busy machine: 83 against 317. That run's 8x stage was thus twice the real capacity, with a goodput of 0.44, 3.7 attempts, and 1 of 253 operator requests failed.
 - The calibration's skipped arrivals passed through the generator's throttle, which reported a stall.
 
 ## The old rules
