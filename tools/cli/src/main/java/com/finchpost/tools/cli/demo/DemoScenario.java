@@ -86,7 +86,7 @@ final class DemoScenario {
         lookupPrivately(company);
         output.println("\n6. A rehearsed restore, from the archive alone");
         rehearseRestore();
-        output.println("\n6. A receipt, which the public log and its witness back");
+        output.println("\n7. A receipt, which the public log and its witness back");
         checkReceipt(receipt.join());
     }
 

@@ -28,7 +28,7 @@ final class SampleShops {
     }
 
     void startServing(NetworkFiles network, PrintWriter output) throws IOException, InterruptedException {
-        output.println("\n6. The browser extension\nSample pages:");
+        output.println("\n8. The browser extension\nSample pages:");
         Set<String> authorities = servePages();
         authorities.forEach(authority -> output.println("  http://" + authority + "/"));
         String formUrl = "http://review-form.localhost:%d/?company={company}"
