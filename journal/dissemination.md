@@ -190,7 +190,7 @@ a real mirror does not notice 16 requests a second.
 | Offline | 1; 16; 128 | 1.5%; 15%; unfinished | 0.1; 0.1; 0.2% |
 
 **Wrong guess: any isolated mirror shows it.** A scan that finds a candidate spends the subscription budget, which limits the scans. Only those that find none were unbounded. So a real mirror with 14,000 seeds and no shards
-(`isolated_mirror.py`) used 2.8 to 3.6% of a core before, and 2.7 to 4.5% after. No whole mirror was measured with a signed directory of that size.
+used 2.8 to 3.6% of a core before, and 2.7 to 4.5% after. With a signed directory of that size and one shard (`IsolatedMirror.java`, no TLS, every connection refused), it used **2.0 to 2.7%** in two minutes without the origin, and 15 and 8.5% in its first minute with it.
 
 ## Twelve copies at 18 edits/s
 

@@ -41,3 +41,15 @@ files are candidates. With 1,500 records and 20 s, no split happened at all.
 **Tenfold growth gives right answers, but coverage is still not shown.** One run of `bench growth --records 4000 --mirrors 50 --rate 30 --duration 210`, with 20% of the mirrors offline and 10% of the rest faulty, went from 2 to 64 shards in
 64 buckets. All 97,440 edits were acknowledged, all 6,372 lookups were right, and the origin sent 6.7 copies of the feed. But its four cores were saturated: the p99 was 6.3 s, and 64% of the lookups reached the origin. At some time a shard had no honest
 holder, and a mirror no shard. At this size the largest company probably exceeds a whole quota of 4 MB; that was not checked.
+
+**Tenfold growth with coverage,** on 32 idle cores: one run of `bench growth --records 30000 --mirrors 100 --rate 200 --duration 330` at `3f2abbd9`, with the same faults, 57 records per bucket at the start, and 2,200 edits/s.
+
+| | |
+|---|---|
+| Shards | From 2 to 64 |
+| Edits; lookups | All 729,960 acknowledged, p99 1.2 s; all 65,834 right, and none asked the origin |
+| Lookups' p99 on loopback; of the worst 10 s | 92; 274 ms |
+| Fewest honest mirrors to which a shard was assigned; fewest shards of a mirror | 1; 1 |
+| The origin's feed; its share of 78 MB of repair | 5.8 copies; 7% |
+
+That is 1/2,000 of the real data, with quotas that are declared but not enforced. One holder is no margin: 72 honest mirrors shared 64 shards, where a real fleet has about a thousand.
