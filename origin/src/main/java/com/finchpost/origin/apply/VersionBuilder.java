@@ -21,6 +21,7 @@ import com.finchpost.origin.moderation.ModerationTables;
 import com.finchpost.origin.moderation.RemovalIndex;
 import com.finchpost.origin.moderation.RemovedKeys;
 import com.finchpost.origin.moderation.TakedownGuard;
+import com.finchpost.origin.moderation.UnrecordedEdits;
 import com.finchpost.origin.outcome.Outcome;
 import com.finchpost.origin.outcome.OutcomeTable;
 import com.finchpost.origin.state.ControlTables;
@@ -156,6 +157,9 @@ final class VersionBuilder {
     }
 
     void upgradeLogFormat(int format) {
+        if (logFormat < LogFormat.EDIT_VERSIONS && format >= LogFormat.EDIT_VERSIONS) {
+            UnrecordedEdits.recordLastVersion(committer.getTransaction(), head.version() + 1);
+        }
         logFormat = Math.max(logFormat, format);
     }
 
@@ -407,7 +411,7 @@ final class VersionBuilder {
             return isRefused ? Outcome.Kind.TAKEN_DOWN : null;
         }
         if (!EditVersions.wasEditedAfter(committer.getTransaction(), key, version)) {
-            return null;
+            return UnrecordedEdits.existAfter(committer.getTransaction(), version) ? Outcome.Kind.EDITED_LATER : null;
         }
         return mutation instanceof Mutation.Put && isAbsent(key) ? Outcome.Kind.TAKEN_DOWN : Outcome.Kind.EDITED_LATER;
     }

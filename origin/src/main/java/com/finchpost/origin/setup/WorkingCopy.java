@@ -7,6 +7,7 @@ import com.finchpost.files.StagingDirectory;
 import com.finchpost.origin.config.NetworkSpec;
 import com.finchpost.origin.integrity.StoreVerifier;
 import com.finchpost.origin.journal.RemovalJournal;
+import com.finchpost.origin.moderation.UnrecordedEdits;
 import com.finchpost.origin.state.StateHead;
 import com.finchpost.origin.state.StateStore;
 import com.finchpost.origin.state.StoredVersion;
@@ -15,7 +16,9 @@ import com.finchpost.protocol.codec.Hash;
 import com.finchpost.protocol.tree.TreeId;
 import com.finchpost.protocol.trust.TrustRoot;
 import com.finchpost.protocol.version.VersionHeader;
+import com.finchpost.store.Durability;
 import com.finchpost.store.StoreSnapshot;
+import com.finchpost.store.WriteTransaction;
 import com.finchpost.store.engine.ManifestCheck;
 import com.google.common.io.MoreFiles;
 import java.io.Closeable;
@@ -320,6 +323,10 @@ final class WorkingCopy implements Closeable {
             try {
                 restoreVersion(sources, store, target);
                 recovered = target;
+                try (WriteTransaction transaction = store.records().beginTransaction()) {
+                    UnrecordedEdits.recordLastVersion(transaction, target.version());
+                    transaction.commit(Durability.SYNC);
+                }
                 if (!sources.addListedNodes(store)) {
                     return;
                 }

@@ -194,7 +194,7 @@ final class WriteExecution {
             case EDITED_LATER ->
                 WriteResult.ofRefused(
                         id,
-                        "the record of operations[%d] was edited after the version in if_unchanged_since"
+                        "the record of operations[%d] was edited after the version in if_unchanged_since, or that version precedes a restore from mirrors or log format 5"
                                 .formatted(outcome.detail()));
             case EMPTY_COMPANY -> Guard.EMPTY_COMPANIES.createRefusal(id, outcome.detail());
             case DELETION_TOO_LARGE ->

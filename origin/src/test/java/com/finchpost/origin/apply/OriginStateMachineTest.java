@@ -2,6 +2,7 @@ package com.finchpost.origin.apply;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assertions.assertThrows;
 
 import com.finchpost.consensus.LogPosition;
 import com.finchpost.origin.control.ClusterSecret;
@@ -256,6 +257,48 @@ class OriginStateMachineTest {
                     .filteredOn(mutation ->
                             mutation instanceof Mutation.Put put && snapshot.findLeaf(TreeId.DATA, put.key()) != null)
                     .containsExactlyElementsOf(transactions.getLast().mutations());
+        }
+    }
+
+    @Test
+    void putThatWasPlannedBeforeATakedownInFormat4IsRefused() throws IOException {
+        Operation put = Operation.ofPut("shop.example", "review/1", "abuse");
+        applyLog(
+                "node",
+                List.of(
+                        new LogEntry.FormatUpgrade(LogFormat.EDIT_VERSIONS - 1),
+                        createEntry("put", put),
+                        createSeal(0),
+                        createEntry("takedown", Operation.ofDelete("shop.example", "review/1")),
+                        new LogEntry.FormatUpgrade(LogFormat.EDIT_VERSIONS),
+                        createAnnotatedEntry("planned", new Transaction(null, null, List.of(put), null, 1L)),
+                        createSeal(1_000)));
+
+        assertThat(isStored("review/1")).isFalse();
+    }
+
+    /** An expected failure for docs/known-issues.md: it passes only while its last assertion fails. */
+    @Test
+    void aliasThatWasWrittenInFormat4GetsNoReview() throws IOException {
+        applyLog(
+                "node",
+                List.of(
+                        new LogEntry.FormatUpgrade(LogFormat.ALIASES - 1),
+                        createEntry("alias", Operation.ofPut("shop.example", "redirect", "alias other.example")),
+                        new LogEntry.FormatUpgrade(LogFormat.ALIASES),
+                        createSeal(0),
+                        createEntry("review", Operation.ofPut("shop.example", "review/1", "hidden")),
+                        createSeal(1_000)));
+
+        assertThat(isStored("redirect")).isTrue();
+        boolean isReviewStored = isStored("review/1");
+        assertThrows(AssertionError.class, () -> assertThat(isReviewStored).isFalse());
+    }
+
+    private boolean isStored(String key) throws IOException {
+        try (StateStore store = StateStore.open(directory.resolve("node"));
+                StoreSnapshot snapshot = store.records().openSnapshot()) {
+            return snapshot.findLeaf(TreeId.DATA, RecordKey.of("shop.example", key)) != null;
         }
     }
 
@@ -585,7 +628,10 @@ class OriginStateMachineTest {
     }
 
     private static LogEntry createAnnotatedEntry(String id, Operation operation) {
-        Transaction transaction = Transaction.of(operation).withDefaultReason("a reason");
+        return createAnnotatedEntry(id, Transaction.of(operation).withDefaultReason("a reason"));
+    }
+
+    private static LogEntry createAnnotatedEntry(String id, Transaction transaction) {
         EncodedTransaction encoded = EncodedTransaction.of(id, transaction);
         return new AnnotatedBatch(
                 new LogEntry.Transactions(WRITER.tokenHash(), List.of(encoded)),

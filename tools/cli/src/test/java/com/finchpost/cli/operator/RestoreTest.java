@@ -191,6 +191,30 @@ class RestoreTest {
     }
 
     @Test
+    void putThatWasPlannedBeforeATakedownIsRefusedAfterARestoreFromAMirror() throws Exception {
+        runCommand("backup --output @backup" + ADMIN);
+        long plannedVersion = origin.nodes.get("origin").getStatus().signedVersion();
+        awaitMirror("first", writeEdit("takedown", DELETE, ADMIN));
+        origin.stopNodes();
+        runCommand(CONFIRMED_RESTORE);
+        startRestoredOriginAndLookUp();
+
+        assertThat(putIfUnchangedSince(plannedVersion).toString()).contains("precedes a restore from mirrors");
+
+        assertThat(lookUpOnRestoredOrigin()).doesNotContain("defamatory");
+        assertThat(putIfUnchangedSince(origin.nodes.get("origin").getStatus().signedVersion())
+                        .exitCode())
+                .isZero();
+    }
+
+    private CommandResult putIfUnchangedSince(long version) throws IOException {
+        Files.writeString(
+                directory.resolve("edit.jsonl"),
+                "{\"if_unchanged_since\": %d, \"operations\": [%s]}".formatted(version, PUT));
+        return executeCommand("write @edit.jsonl" + RESTORED_ADMIN);
+    }
+
+    @Test
     void mirrorThatEnrolledAfterTheBackupAndRestartsLateSuppliesAnUnreleasedTakedown() throws Exception {
         runCommand("backup --output @backup" + ADMIN);
         joinMirror("current", ADMIN);
