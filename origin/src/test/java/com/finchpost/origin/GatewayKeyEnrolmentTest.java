@@ -6,20 +6,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import com.finchpost.origin.log.LogFormat;
-import com.finchpost.origin.state.StateStore;
 import com.finchpost.protocol.note.SigningKey;
 import com.finchpost.protocol.oblivious.GatewaySecret;
 import com.finchpost.replica.enrolment.EnrolmentRequest;
 import com.finchpost.replica.enrolment.Invitation;
 import com.finchpost.replica.enrolment.MirrorStatement;
-import com.finchpost.store.Durability;
-import com.finchpost.store.WriteTransaction;
 import com.finchpost.transport.HttpResponse;
 import com.finchpost.transport.LoopbackPorts;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
-import java.util.List;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -35,19 +31,7 @@ class GatewayKeyEnrolmentTest {
     void keyIsRefusedBeforeItsLogFormatAndListedAfterwards(@TempDir Path directory) throws Exception {
         String gatewayKey = GatewaySecret.derive(key).getKey().toString();
         try (OriginCluster cluster = OriginCluster.start(directory, 3)) {
-            cluster.stopNodes();
-            for (String id : List.of("origin-0", "origin-1", "origin-2")) {
-                try (StateStore store =
-                                StateStore.open(cluster.files.getNodeFiles(id).getStoreDirectory());
-                        WriteTransaction transaction = store.records().beginTransaction()) {
-                    LogFormat.write(transaction, LogFormat.GATEWAY_KEYS - 1);
-                    transaction.commit(Durability.SYNC);
-                }
-            }
-            // The format rises only once every node runs.
-            cluster.startNode("origin-0");
-            cluster.startNode("origin-1");
-            cluster.awaitReady();
+            cluster.restartMajorityInLogFormat(LogFormat.GATEWAY_KEYS - 1);
             Invitation invitation =
                     cluster.admin.createInvitation("volunteer", 1, Instant.now().plusSeconds(600));
 

@@ -12,8 +12,10 @@ import com.finchpost.origin.config.NodeFiles;
 import com.finchpost.origin.config.NodeSpec;
 import com.finchpost.origin.config.OriginConfig;
 import com.finchpost.origin.config.OriginSettings;
+import com.finchpost.origin.log.LogFormat;
 import com.finchpost.origin.setup.NetworkCreator;
 import com.finchpost.origin.setup.NetworkFiles;
+import com.finchpost.origin.state.StateStore;
 import com.finchpost.protocol.Limits;
 import com.finchpost.protocol.VerificationException;
 import com.finchpost.protocol.codec.Json;
@@ -35,6 +37,8 @@ import com.finchpost.protocol.write.WriteResponse;
 import com.finchpost.protocol.write.WriteResult;
 import com.finchpost.replica.BinaryParameters;
 import com.finchpost.server.NodeRuntime;
+import com.finchpost.store.Durability;
+import com.finchpost.store.WriteTransaction;
 import com.finchpost.transport.AddressPolicy;
 import com.finchpost.transport.EventLoops;
 import com.finchpost.transport.HttpRequest;
@@ -140,6 +144,21 @@ public final class OriginCluster implements AutoCloseable {
                                 .findFirst(),
                         Optional::isPresent)
                 .orElseThrow();
+    }
+
+    /** Leaves origin-2 of three nodes stopped, because the format rises once every node runs. */
+    void restartMajorityInLogFormat(int logFormat) throws Exception {
+        stopNodes();
+        for (String id : List.of("origin-0", "origin-1", "origin-2")) {
+            try (StateStore store = StateStore.open(files.getNodeFiles(id).getStoreDirectory());
+                    WriteTransaction transaction = store.records().beginTransaction()) {
+                LogFormat.write(transaction, logFormat);
+                transaction.commit(Durability.SYNC);
+            }
+        }
+        startNode("origin-0");
+        startNode("origin-1");
+        awaitReady();
     }
 
     HttpResponse sendGet(String id, String target) {

@@ -7,7 +7,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import com.finchpost.origin.log.LogFormat;
-import com.finchpost.origin.state.StateStore;
 import com.finchpost.protocol.ReadPaths;
 import com.finchpost.protocol.note.SigningKey;
 import com.finchpost.replica.BinaryParameters;
@@ -16,15 +15,12 @@ import com.finchpost.replica.enrolment.Invitation;
 import com.finchpost.replica.enrolment.MirrorStatement;
 import com.finchpost.replica.feed.FeedCredential;
 import com.finchpost.replica.time.DelegationGrant;
-import com.finchpost.store.Durability;
-import com.finchpost.store.WriteTransaction;
 import com.finchpost.transport.HttpRequest;
 import com.finchpost.transport.HttpResponse;
 import com.finchpost.transport.LoopbackPorts;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Instant;
-import java.util.List;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -61,19 +57,7 @@ class ShieldGuardsTest {
     @Test
     void invitationWaitsForTheLogFormatOfShields() throws Exception {
         try (OriginCluster cluster = OriginCluster.start(directory, 3)) {
-            cluster.stopNodes();
-            for (String id : List.of(NODE, "origin-1", "origin-2")) {
-                try (StateStore store =
-                                StateStore.open(cluster.files.getNodeFiles(id).getStoreDirectory());
-                        WriteTransaction transaction = store.records().beginTransaction()) {
-                    LogFormat.write(transaction, LogFormat.SHIELDS - 1);
-                    transaction.commit(Durability.SYNC);
-                }
-            }
-            // The format rises only once every node runs.
-            cluster.startNode(NODE);
-            cluster.startNode("origin-1");
-            cluster.awaitReady();
+            cluster.restartMajorityInLogFormat(LogFormat.SHIELDS - 1);
 
             cluster.admin.createInvitation("volunteer", 1, Instant.now().plusSeconds(600));
             assertThatThrownBy(() -> inviteShield(cluster)).hasMessageContaining("upgraded to this release");

@@ -4,6 +4,7 @@ import com.finchpost.origin.apply.ReplicatedState;
 import com.finchpost.origin.control.Credential;
 import com.finchpost.origin.control.JsonBodies;
 import com.finchpost.origin.index.AliasIndex;
+import com.finchpost.origin.log.LogFormat;
 import com.finchpost.protocol.codec.Bytes;
 import com.finchpost.protocol.codec.Hash;
 import com.finchpost.protocol.company.CompanyId;
@@ -39,6 +40,8 @@ final class AliasEndpoint {
 
     private Response getRedirect(Request request) throws InterruptedException {
         state.authenticateAfterBarrier(request, Credential.Role.MODERATOR);
+        // Each edit starts with this read. Its write could fail over to a node of 0.6.0, which checks no alias.
+        state.requireLogFormat(LogFormat.ALIASES);
         CompanyId company = JsonBodies.validateInput(() -> CompanyId.parse(request.getPathParameter("company")));
         try (StoreSnapshot snapshot = state.openCurrentSnapshot()) {
             Bytes value = snapshot.getValue(TreeId.DATA, Redirect.createKey(company.partitionHash()));
