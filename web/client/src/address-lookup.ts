@@ -6,10 +6,12 @@
  */
 import {
   type CompanyRecords,
+  createCompanyRanges,
   createCompanyRequest,
   decodeCursor,
   DEFAULT_REVIEW_LIMIT,
   requireCompanyName,
+  toCompanyRecords,
 } from './company.js';
 import { FilteredLookup } from './filtered-lookup.js';
 import type { AcceptedAnswer, AnswerMetadata } from './network/query-attempt.js';
@@ -36,6 +38,8 @@ export interface AddressOptions {
   readonly reviewLimit?: number;
   readonly cursor?: Uint8Array | string | undefined;
   readonly includeCounts?: boolean;
+  /** Returns `ownerScore`, and counts as one more review against the limit. */
+  readonly includeOwnerScore?: boolean;
   /** Returns the page of `lookupFiltered`. */
   readonly filter?: ReviewFilter | undefined;
   /** The `redirects` of an earlier answer, which save a round trip. They are verified again. */
@@ -47,6 +51,8 @@ export interface AddressAnswer extends AnswerMetadata, CompanyRecords {
   readonly resolution: Resolution;
   /** The redirect records that were followed. */
   readonly redirects: Redirects;
+  /** The score of `resolution.owner`, if that was requested. */
+  readonly ownerScore?: string | null;
 }
 
 class ResolutionChangedError extends Error {}
@@ -62,23 +68,31 @@ export async function lookupAddress(
   let redirects = options.knownRedirects ?? [];
   for (let restartCount = 0; restartCount < MAX_RESTART_COUNT; restartCount++) {
     let resolution = resolveAddress(requested, path, redirects);
-    const { company, dependencies } = resolution;
+    const { company, owner, dependencies } = resolution;
+    const ownerRanges = options.includeOwnerScore ? createCompanyRanges(owner, 0) : [];
+    let ownerScore: string | null = null;
     const executeWithRedirects: QueryExecutor = async ({ ranges }) => {
       const answer = await executeQuery(
-        new Query([...ranges, ...dependencies.map(createRedirectRange)]),
+        new Query([...ranges, ...dependencies.map(createRedirectRange), ...ownerRanges]),
       );
       redirects = dependencies.flatMap((dependency, index) => {
         const record = answer.results[ranges.length + index]?.records[0];
         return record ? [[dependency, decodeUtf8(record.value)] as const] : [];
       });
+      const ownerResults = answer.results.slice(ranges.length + dependencies.length);
+      ownerScore = toCompanyRecords(owner, ownerResults).score;
       resolution = resolveAddress(requested, path, redirects);
-      if (resolution.company !== company || resolution.dependencies.join() !== dependencies.join())
+      if (
+        resolution.company !== company ||
+        resolution.owner !== owner ||
+        resolution.dependencies.join() !== dependencies.join()
+      )
         throw new ResolutionChangedError();
       return { ...answer, results: answer.results.slice(0, ranges.length) };
     };
     try {
       const page = await fetchPage(company, options, executeWithRedirects);
-      return { ...page, resolution, redirects };
+      return { ...page, resolution, redirects, ...(options.includeOwnerScore && { ownerScore }) };
     } catch (error) {
       if (!(error instanceof ResolutionChangedError)) throw error;
     }
@@ -93,9 +107,10 @@ async function fetchPage(
   { reviewLimit = DEFAULT_REVIEW_LIMIT, includeCounts = false, filter, ...options }: AddressOptions,
   executeQuery: QueryExecutor,
 ): Promise<AnswerMetadata & CompanyRecords> {
+  const maxRecordCount = MAX_REVIEW_LIMIT - (options.includeOwnerScore ? 1 : 0);
   const maxLimit = filter
-    ? Math.floor((MAX_REVIEW_LIMIT - 1) / 2)
-    : MAX_REVIEW_LIMIT - Number(includeCounts);
+    ? Math.floor((maxRecordCount - 1) / 2)
+    : maxRecordCount - Number(includeCounts);
   if (!(reviewLimit >= 0 && reviewLimit <= maxLimit))
     throw new RangeError(`reviewLimit is ${reviewLimit}, expected 0 to ${maxLimit}`);
   const cursor = decodeCursor(options.cursor);

@@ -95,3 +95,60 @@ it('neither a cached nor a shared lookup answers for another seller', async () =
   assert.equal(await getCompany('/stores/c/items'), 'market.example~c');
   assert.equal(listQueries().length, earlierCount);
 });
+
+/** Looks a seller up on `host`. From the first query that names it, the version also has `laterRecords`. */
+async function lookupDuringEdit(
+  host: string,
+  laterRecords: readonly (readonly [company: string, score: string])[],
+): Promise<string | null> {
+  const editedFleet = new FakeFleet(1);
+  const setScores = (version: number, scores: typeof laterRecords) => {
+    const records = [
+      createRecord('market.example', 'redirect', RULES),
+      createRecord('markt.example', 'redirect', 'alias market.example'),
+      ...[...new Map(scores)].map(([company, score]) => createRecord(company, 'score', score)),
+    ];
+    editedFleet.current = createVersion({ version, data: new ReferenceTree(records, 2) });
+  };
+  const initialScore = ['market.example', COVERING_SCORE] as const;
+  setScores(100, [initialScore]);
+  const seller = Buffer.from(hashPartitionKey('market.example~acme'));
+  editedFleet.intercept = ({ parameters }) => {
+    if (Buffer.from(parameters.get('q') ?? '', 'base64url').includes(seller))
+      setScores(101, [initialScore, ['market.example~acme', '1'], ...laterRecords]);
+    return undefined;
+  };
+  const editedClient = await editedFleet.openClient();
+  const { answer } = await lookupSite(editedClient, host, undefined, undefined, '/stores/acme');
+  assert.equal(answer.version, '101');
+  return answer.score;
+}
+
+for (const host of ['m.market.example', 'm.markt.example'])
+  it(`${host} shows a seller only at a version whose marketplace covers subdomains`, async () => {
+    assert.equal(await lookupDuringEdit(host, []), '1');
+    assert.equal(await lookupDuringEdit(host, [['market.example', '4']]), null);
+  });
+
+it(
+  'a subdomain that gets its first record between two queries shows that record',
+  { todo: "only the first query has the subdomain's records" },
+  async () => {
+    assert.equal(await lookupDuringEdit('m.market.example', [['m.market.example', '2']]), '2');
+  },
+);
+
+it("a seller's next page needs a marketplace that still covers subdomains", async () => {
+  const resolution = {
+    host: 'platform.example',
+    redirects: [['platform.example', RULES]] as const,
+  };
+  const page = {
+    company: 'platform.example~scam',
+    sortKey: [...Buffer.from('review/')],
+    resolution,
+  };
+  const host = 'tenant.platform.example';
+  const { answer } = await lookupSite(client, host, page, undefined, '/stores/scam');
+  assert.equal(answer.company, host);
+});

@@ -32,24 +32,37 @@ export function resolveRecords(
   return { resolution: resolveAddress(company, path, redirects), redirects };
 }
 
+export interface AddressResult {
+  readonly answer: AddressAnswer;
+  readonly isApplicable: boolean;
+}
+
+/** If `isParent`, the answer applies only if its owner covers subdomains at the same version. */
+export async function lookupApplicableAddress(
+  client: FinchpostClient,
+  address: string,
+  isParent: boolean,
+  options: PageOptions,
+): Promise<AddressResult> {
+  const answer = await client.lookupAddress(address, { ...options, includeOwnerScore: isParent });
+  return { answer, isApplicable: !isParent || coversSubdomains(answer.ownerScore ?? null) };
+}
+
 /**
- * Looks `path` up under a parent domain of the page's host. `isApplicable` is false unless the
- * company that owns the parent covers subdomains, and no seller's id is sent before that is known.
+ * Looks `path` up under a parent domain of the page's host. No seller's id is sent before the
+ * company that owns the parent is known to cover subdomains.
  */
 export async function lookupUnderParent(
   client: FinchpostClient,
   parent: string,
   path: string,
   options: PageOptions,
-): Promise<{ answer: AddressAnswer; isApplicable: boolean }> {
+): Promise<AddressResult> {
   const owner = await client.lookupAddress(parent, options);
   const isApplicable = coversSubdomains(owner.score);
   const { sellerRules } = owner.resolution;
   if (!isApplicable || !sellerRules || findSellerId(sellerRules, path) === undefined)
     return { answer: owner, isApplicable };
   const knownRedirects = owner.redirects;
-  return {
-    answer: await client.lookupAddress(parent + path, { ...options, knownRedirects }),
-    isApplicable,
-  };
+  return lookupApplicableAddress(client, parent + path, true, { ...options, knownRedirects });
 }

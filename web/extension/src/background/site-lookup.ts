@@ -17,7 +17,12 @@ import {
   type SiteResolution,
 } from '../messages.js';
 import { coversSubdomains } from '../ui/record-format.js';
-import { describeResolution, lookupUnderParent, resolveRecords } from './redirect-lookup.js';
+import {
+  describeResolution,
+  lookupApplicableAddress,
+  lookupUnderParent,
+  resolveRecords,
+} from './redirect-lookup.js';
 
 /** Each candidate needs a score, its counts and at least one review. */
 const MAX_CANDIDATE_COUNT = Math.floor(MAX_RECORD_COUNT / 3);
@@ -64,14 +69,20 @@ export async function lookupSite(
   const candidates = listCandidateHosts(host);
   try {
     if (page?.resolution && candidates.includes(page.resolution.host)) {
-      const answer = await client.lookupAddress(page.resolution.host + path, {
-        ...options,
-        filter: page.filter,
-        includeCounts: true,
-        knownRedirects: page.resolution.redirects,
-      });
-      const isApplicable = answer.company === page.company;
-      return createResolvedResult(host, path, answer, isApplicable, page.filter);
+      const isParent = page.resolution.host !== host;
+      const { answer, isApplicable } = await lookupApplicableAddress(
+        client,
+        page.resolution.host + path,
+        isParent,
+        {
+          ...options,
+          filter: page.filter,
+          includeCounts: true,
+          knownRedirects: page.resolution.redirects,
+        },
+      );
+      const isSameCompany = answer.company === page.company;
+      return createResolvedResult(host, path, answer, isApplicable && isSameCompany, page.filter);
     }
     if (page?.filter && candidates.includes(page.company)) {
       const { company, score, reviews, cursor, counts, ...metadata } = await client.lookupFiltered(
@@ -110,12 +121,12 @@ export async function lookupSite(
   const isAlias = resolved.resolution.owner !== company;
   if (isAlias || (isApplicable && (resolved.resolution.company !== company || isDisplaced))) {
     const addressOptions = { ...options, ...content, knownRedirects: resolved.redirects };
-    if (isAlias && company !== host) {
-      const result = await lookupUnderParent(client, company, path, addressOptions);
-      return createResolvedResult(host, path, result.answer, result.isApplicable);
-    }
-    const answer = await client.lookupAddress(company + path, addressOptions);
-    return createResolvedResult(host, path, answer, true);
+    const isParent = company !== host;
+    const result =
+      isAlias && isParent
+        ? await lookupUnderParent(client, company, path, addressOptions)
+        : await lookupApplicableAddress(client, company + path, isParent, addressOptions);
+    return createResolvedResult(host, path, result.answer, result.isApplicable);
   }
   return isApplicable && (!page || page.company === company)
     ? createResult(host, nearest, metadata, undefined, describeResolution(resolved, path))
