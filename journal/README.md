@@ -11,7 +11,7 @@ that time; [docs/performance.md](../docs/performance.md) has the current ones. [
 - [A region prior from the time zone](region-prior.md)
 - [Private lookups](private-lookups.md)
 - [The simulator runs the real scheduler, against a finite origin](simulated-scheduler.md)
-- [One health table per client](health-table.md)
+- [One health table per client](health-table.md), and its [failover and backoff](client-failover.md)
 - [One client policy](client-policy.md)
 - [The tail of the lookup, and a revision of the policy](policy-revision.md)
 - [The lookup's tail latency](tail-latency.md)

@@ -17,4 +17,6 @@ The breaker's backoff starts when a retry is refused, and no longer when it is s
 | `busy, 4 lost` | 7,622 ms; 0.48% | 1,648 ms; none |
 | `429s, 4 lost` | 7,613 ms; 0.43% | 1,454 ms; none |
 
+On real sockets, one run with 96 mirrors had no failed lookup after the fix. Its processors were not saturated, so it had fewer refusals than the traced run.
+
 **Test.** `OriginLoadTest.earlierRefusalsDoNotKeepBrowsersInALostRegion`.

@@ -2,6 +2,7 @@ import assert from 'node:assert/strict';
 import { describe, it } from 'node:test';
 import { setImmediate, setTimeout } from 'node:timers/promises';
 import { type ClientOptions, MemoryStateStore } from '../src/index.js';
+import { HintStore } from '../src/state/hint-store.js';
 import { AdjustableClock } from './support/adjustable-clock.js';
 import {
   createAddress,
@@ -10,6 +11,7 @@ import {
   type FakeRequest,
 } from './support/fake-fleet.js';
 import { createDelegatedProof, createTrustRoot, createVersion } from './support/test-network.js';
+import { waitUntil } from './support/wait.js';
 
 const SHOP = ['shop.example'];
 const HOUR_MS = 3_600_000;
@@ -254,11 +256,16 @@ describe('with shields', { concurrency: true }, () => {
         const isUp = shieldState === 'all' || (shieldState === 'one' && nodeId === 'shield-0');
         return isUp && path !== '/v1/lookup' ? undefined : refuseRequest();
       };
-      await device.lookupShop();
-      assert.equal(
-        device.listCheckedNodes().includes('origin'),
-        ['refusing', 'eclipsed'].includes(shieldState),
-      );
+      const needsOrigin = ['refusing', 'eclipsed'].includes(shieldState);
+      const client = await device.openClient();
+      await client.lookupCompanies(SHOP);
+      // `close` waits for the origin's check, but only 1 s for a shield's.
+      const readCheck = () =>
+        new HintStore(device.store).loadHint<{ isComplete: boolean }>('shield-check');
+      await waitUntil(async () => needsOrigin || (await readCheck())?.isComplete);
+      await client.close();
+      await setImmediate();
+      assert.equal(device.listCheckedNodes().includes('origin'), needsOrigin);
       assert.equal((await device.lookupShop()).keyEpoch, 2n);
     });
   }

@@ -101,13 +101,52 @@ class OriginLoadTest {
             delimiter = '|',
             value = {"bench, 2 lost | 750", "bench, 4 lost | 1200", "peak, every 2nd lost | 600"})
     void browsersWithShieldsMeetTheTargetsAfterALoss(String scenarioName, int maxMillis) {
+        SimulatedPopulation clients = findScenario(scenarioName).run().apply(createFleetWithShields());
+
+        assertThat(clients.computeWaitMillis(99)).isLessThan(maxMillis);
+    }
+
+    /** Expected to fail: journal/client-failover.md. */
+    @Test
+    void browsersMeetTheTargetAfterHalfOfTheFleetIsLostAtPeak() {
+        double waitMillis = findScenario("peak, 4 regions lost")
+                .run()
+                .apply(createFleetWithShields())
+                .computeWaitMillis(99);
+
+        assertThat(waitMillis).isLessThan(2_200);
+        assertThatThrownBy(() -> assertThat(waitMillis).isLessThan(1_200)).isInstanceOf(AssertionError.class);
+    }
+
+    /** Expected to fail: journal/client-failover.md. Few of these browsers know of the overload from an earlier lookup. */
+    @Test
+    void infrequentBrowsersMakeThreeAttemptsPerLookupInAStampede() {
+        SimulatedFleet fleet = createFleetWithShields();
+        SimulatedPopulation clients = findScenario("stampede 2x, 0.15/s").run().apply(fleet);
+        double attemptCount = clients.computePerLookup(fleet.lookupAttemptCount);
+        double originCount = clients.computePerLookup(fleet.originRequestCount);
+
+        assertThat(attemptCount).isLessThan(3.6);
+        assertThatThrownBy(() -> assertThat(attemptCount).isLessThan(3)).isInstanceOf(AssertionError.class);
+        assertThatThrownBy(() -> assertThat(originCount).isLessThan(0.05)).isInstanceOf(AssertionError.class);
+    }
+
+    /** Expected to fail: journal/client-failover.md. */
+    @Test
+    void noBrowserLookupFailsAtTheCapacityWithShields() {
+        double failedShare =
+                findScenario("cpu 4 ms").run().apply(createFleetWithShields()).computeFailedShare();
+
+        assertThat(failedShare).isLessThan(0.001);
+        assertThatThrownBy(() -> assertThat(failedShare).isZero()).isInstanceOf(AssertionError.class);
+    }
+
+    private static SimulatedFleet createFleetWithShields() {
         var fleet = new SimulatedFleet(PolicyParameters.DEFAULT, 1).modelOriginLoad();
         fleet.useBrowsers();
         fleet.hasShields = true;
         fleet.forwardedShare = 0.28;
-        SimulatedPopulation clients = findScenario(scenarioName).run().apply(fleet);
-
-        assertThat(clients.computeWaitMillis(99)).isLessThan(maxMillis);
+        return fleet;
     }
 
     private static Scenario findScenario(String name) {

@@ -100,6 +100,10 @@ class SimulatedPolicyTest {
         assertThat(clients.computeOriginShare()).isLessThan(0.7);
         assertThat(clients.computePerLookup(fleet.connectCount)).isLessThan(1.5);
         assertThat(clients.computePerLookup(fleet.reachedConnectCount)).isLessThan(0.6);
+        // Expected to fail: journal/client-failover.md. Release 0.6.0 met this limit.
+        assertThrows(
+                AssertionError.class,
+                () -> assertThat(clients.computePerLookup(fleet.connectCount)).isLessThan(1));
     }
 
     @ParameterizedTest

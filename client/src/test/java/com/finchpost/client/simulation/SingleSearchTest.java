@@ -169,6 +169,26 @@ class SingleSearchTest {
         assertThat(runLookup(busyMillis + 3_000)).isEqualTo(mirror);
     }
 
+    /** Expected to fail: journal/client-failover.md. */
+    @Test
+    void pendingLookupEndsWithinThreeSecondsAfterAnOverload() {
+        fleet.useBrowsers();
+        fleet.addNodes(20).setOrigins(Behavior.SILENT);
+        List<SimulatedNode> winners = new ArrayList<>();
+        fleet.setMirrors(_ -> true, Behavior.BUSY);
+        for (int count = 0; count < 50; count++) {
+            new SimulatedDevice(fleet, 0, "r0", SimulatedDevice.Recorder.NONE).startLookup(60_000, winners::add);
+        }
+        fleet.time.advanceTime(8_000);
+        fleet.setMirrors(_ -> true, Behavior.HONEST);
+        fleet.time.advanceTime(3_000);
+        int timelyCount = winners.size();
+        fleet.time.advanceTime(15_000);
+
+        assertThat(winners).hasSize(50).doesNotContainNull();
+        assertThatThrownBy(() -> assertThat(timelyCount).isEqualTo(50)).isInstanceOf(AssertionError.class);
+    }
+
     @Test
     void lostMirrorsWithOpenConnectionsDoNotSuspendTheHedges() {
         startFleet(175, Behavior.HONEST, Behavior.HONEST);
