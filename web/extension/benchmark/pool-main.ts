@@ -13,7 +13,7 @@ import { Semaphore } from '../../client/src/selection/semaphore.js';
 import { createNameArgument, startDnsServer } from './dns-server.js';
 import { TRACE_PRELUDES } from './lookup-trace.js';
 import { type Device, PooledBrowser } from './pooled-browser.js';
-import { buildRelease, getHost, listTrustArguments } from './release-build.js';
+import { buildRelease, getHost, listNodes, listTrustArguments } from './release-build.js';
 
 interface Setup {
   readonly cluster_directory: string;
@@ -40,7 +40,7 @@ const configText = await readFile(join(setup.cluster_directory, 'client.json'), 
 const config = JSON.parse(configText) as ClientConfig;
 const traceFile = values.trace ? createWriteStream(values.trace, { flags: 'a' }) : undefined;
 const extensionDirectory = await buildRelease(values.checkout, config, traceFile && TRACE_PRELUDES);
-const hosts = [...config.origins, ...config.mirrors].map(getHost);
+const hosts = listNodes(config).map(getHost);
 const chromiumArguments = [
   `--load-extension=${extensionDirectory}`,
   `--disable-extensions-except=${extensionDirectory}`,

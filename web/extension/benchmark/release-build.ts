@@ -37,12 +37,16 @@ export async function buildRelease(
 
 /** Makes the nodes' certificates valid, also for QUIC, which otherwise needs a public authority. */
 export function listTrustArguments(clusterDirectory: string, config: ClientConfig): string[] {
-  const nodes = [...config.origins, ...config.mirrors];
+  const nodes = listNodes(config);
   const pemFiles = nodes.map(({ id }) => readFileSync(join(clusterDirectory, id, 'server.pem')));
   return [
     `--ignore-certificate-errors-spki-list=${pemFiles.map(hashPublicKey).join(',')}`,
     `--origin-to-force-quic-on=${nodes.map((node) => `${getHost(node)}:1`).join(',')}`,
   ];
+}
+
+export function listNodes({ origins, mirrors, shields }: ClientConfig): NodeAddress[] {
+  return [...origins, ...mirrors, ...(shields ?? [])];
 }
 
 export function getHost({ url }: Pick<NodeAddress, 'url'>): string {
