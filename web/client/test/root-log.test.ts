@@ -17,6 +17,7 @@ import { hasQuorum, type WitnessPolicy } from '../src/root-log/witness-policy.js
 import { HintStore } from '../src/state/hint-store.js';
 import { MemoryStateStore } from '../src/state/state-store.js';
 import { createAddress, createResponse, FakeFleet } from './support/fake-fleet.js';
+import { createVersion } from './support/test-network.js';
 import { waitUntil } from './support/wait.js';
 
 interface LogProofVector {
@@ -153,6 +154,31 @@ describe('RootAuditor', () => {
     assert.equal(device.wallMs, 1282 * MINUTE_MS);
     assert.equal(device.askedIds.filter((id) => id.startsWith('mirror')).length, 6);
     assert.equal(device.askedIds.length, 6);
+  });
+
+  it('starts a retry at another node than the source, which can stall a short-lived process', async () => {
+    const device = new TestDevice(() => undefined, true);
+    await device.acceptRoot('one root');
+    await device.runTimer();
+    await device.runTimer();
+    assert.deepEqual(device.askedIds, ['mirror-0', 'shield', 'shield', 'mirror-0']);
+  });
+
+  it('still checks the oldest root after it has accepted more than its queue holds', async () => {
+    const device = new TestDevice(() => 'huge version');
+    await device.acceptRoot('huge version');
+    const auditor = device.openAuditor();
+    const trustRoot = parseTrustRoot(Buffer.from(getVector('huge version').trust_root));
+    device.wallMs = 3.5 * MINUTE_MS;
+    for (let version = 1; version <= 300; version++) {
+      const root = parseSignedRoot(createVersion({ version }).note);
+      auditor.recordAnswer({ root, results: [], trustRoot }, createAddress('mirror-0'));
+    }
+    await auditor.awaitCheck();
+    await waitUntil(async () => (await auditor.getStatus()).pendingRootCount === 256);
+    device.wallMs = 4 * MINUTE_MS;
+    await auditor.checkIfDue();
+    assert.ok((await auditor.getStatus()).fork);
   });
 
   it('names the versions of private lookups only to the relay and a shield', async () => {

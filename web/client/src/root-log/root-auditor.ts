@@ -149,7 +149,7 @@ export class RootAuditor {
       roots,
       trustRoots: { ...trustRoots, [pending.keyEpoch]: trustRoot.note.encoded },
     };
-    this.#saveRoots([...roots, pending].slice(-MAX_QUEUE_LENGTH));
+    this.#saveRoots(limitQueue([...roots, pending]));
   }
 
   /** `selectAdvanceMs` returns within how much time a root must be due, or undefined for no check. */
@@ -186,6 +186,7 @@ export class RootAuditor {
         await this.#checkBatch(
           parseTrustRoot(utf8ToBytes(text)),
           ofEpoch.splice(0, MAX_QUERY_ROOT_COUNT),
+          claimed.some(({ attemptCount }) => attemptCount > 0),
         );
       }
     }
@@ -201,9 +202,13 @@ export class RootAuditor {
       : [];
   }
 
-  async #checkBatch(trustRoot: TrustRoot, roots: readonly SignedRoot[]): Promise<void> {
+  async #checkBatch(
+    trustRoot: TrustRoot,
+    roots: readonly SignedRoot[],
+    isRetry: boolean,
+  ): Promise<void> {
     const { sourceUrl } = this.#queue;
-    for (const url of this.#selectNodes(sourceUrl)) {
+    for (const url of this.#selectNodes(sourceUrl, isRetry)) {
       const proof = await this.#fetchProof(url, trustRoot, roots).catch(() => undefined);
       if (!proof) continue;
       const fork = findFork(trustRoot, roots, proof);
@@ -221,12 +226,15 @@ export class RootAuditor {
   }
 
   /** The other nodes come from the configuration, because the origin signs the directory. No origin node is asked. */
-  *#selectNodes(sourceUrl: string): Generator<string> {
+  *#selectNodes(sourceUrl: string, isRetry: boolean): Generator<string> {
     const { config } = this.context;
-    if (!config.origins.some(({ url }) => url === sourceUrl)) yield sourceUrl;
+    const sourceUrls = config.origins.some(({ url }) => url === sourceUrl) ? [] : [sourceUrl];
+    // A source that stalls for CLOSE_TIMEOUT_MS would otherwise use up every attempt of a short-lived process.
+    if (!isRetry) yield* sourceUrls;
     // The gateway of a private lookup would recognise a version that it has served.
     if (!this.context.isPrivate) yield* sampleUrls(config.mirrors, sourceUrl, OTHER_MIRROR_COUNT);
     yield* sampleUrls(config.shields ?? [], sourceUrl, 1);
+    if (isRetry) yield* sourceUrls;
   }
 
   async #fetchProof(
@@ -294,6 +302,15 @@ export class RootAuditor {
     const remainingMs = dueMs - this.context.clock().wallMs;
     return remainingMs <= (DELAYS_MS[attemptCount] ?? 0) ? remainingMs : 0;
   }
+}
+
+/** Keeps the oldest roots until their first attempt, because in a busy client none would otherwise become due. */
+function limitQueue(roots: readonly PendingRoot[]): readonly PendingRoot[] {
+  if (roots.length <= MAX_QUEUE_LENGTH) return roots;
+  const evictedIndex = roots[0]?.attemptCount
+    ? 0
+    : Math.floor(((1 + Math.random()) * roots.length) / 2);
+  return roots.filter((_, index) => index !== evictedIndex);
 }
 
 function sampleUrls(nodes: readonly NodeAddress[], excludedUrl: string, count: number): string[] {

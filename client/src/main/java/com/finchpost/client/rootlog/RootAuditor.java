@@ -16,6 +16,7 @@ import com.finchpost.protocol.rootlog.LogQuery;
 import com.finchpost.protocol.trust.TrustRoot;
 import com.finchpost.protocol.version.SignedRoot;
 import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.Iterables;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Lists;
 import com.google.common.util.concurrent.Uninterruptibles;
@@ -31,6 +32,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Executor;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Consumer;
@@ -155,11 +157,19 @@ public final class RootAuditor {
             lastNote = note;
             queue.put(note, new PendingRoot(note, keyEpoch, clock.readWallMillis() + DELAYS_MILLIS.getFirst(), 0));
             if (queue.size() > MAX_QUEUE_LENGTH) {
-                queue.pollFirstEntry();
+                evictRoot();
             }
             saveQueue();
         }
         scheduleCheck();
+    }
+
+    /** Keeps the oldest roots until their first attempt, because in a busy client none would otherwise become due. */
+    private void evictRoot() {
+        int index = queue.firstEntry().getValue().attemptCount() > 0
+                ? 0
+                : ThreadLocalRandom.current().nextInt(queue.size() / 2, queue.size());
+        queue.remove(Iterables.get(queue.keySet(), index));
     }
 
     /** Starts a check if a root is due, and otherwise sets the timer. */
@@ -207,13 +217,14 @@ public final class RootAuditor {
     }
 
     /** Roots of one key epoch, for one request. */
-    private record Batch(TrustRoot trustRoot, List<SignedRoot> roots, String sourceUrl) {}
+    private record Batch(TrustRoot trustRoot, List<SignedRoot> roots, String sourceUrl, boolean isRetry) {}
 
     /** Counts an attempt for each root that is due within {@code advanceMillis}, and returns those. */
     private synchronized List<Batch> claimBatches(long advanceMillis) {
         long nowMillis = clock.readWallMillis();
         ListMultimap<Long, SignedRoot> rootsByEpoch = ArrayListMultimap.create();
         List<Batch> batches = new ArrayList<>();
+        boolean isRetry = false;
         try {
             for (PendingRoot pending : List.copyOf(queue.values())) {
                 long remainingMillis = computeRemainingMillis(pending, nowMillis);
@@ -222,6 +233,7 @@ public final class RootAuditor {
                 } else if (remainingMillis <= advanceMillis) {
                     rootsByEpoch.put(
                             pending.keyEpoch(), SignedRoot.decode(pending.root().getBytes(UTF_8)));
+                    isRetry |= pending.attemptCount() > 0;
                     if (remainingMillis <= BATCH_ADVANCE_MILLIS) {
                         postponeRoot(pending, nowMillis);
                     }
@@ -230,8 +242,9 @@ public final class RootAuditor {
             for (long keyEpoch : rootsByEpoch.keySet()) {
                 TrustRoot trustRoot = TrustRoot.decodePartiallySigned(
                         trustRoots.getOrDefault(keyEpoch, "").getBytes(UTF_8));
-                Lists.partition(rootsByEpoch.get(keyEpoch), LogQuery.MAX_ITEM_COUNT)
-                        .forEach(roots -> batches.add(new Batch(trustRoot, roots, sourceUrl)));
+                for (List<SignedRoot> roots : Lists.partition(rootsByEpoch.get(keyEpoch), LogQuery.MAX_ITEM_COUNT)) {
+                    batches.add(new Batch(trustRoot, roots, sourceUrl, isRetry));
+                }
             }
         } catch (VerificationException e) {
             LOGGER.warn("Discarding the damaged queue of unchecked roots: {}", e.getMessage());
@@ -260,8 +273,11 @@ public final class RootAuditor {
         // The origin's load must not depend on the number of clients.
         boolean isFromOrigin =
                 config.origins().stream().anyMatch(origin -> origin.url().equals(batch.sourceUrl()));
-        List<String> urls = new ArrayList<>(isFromOrigin ? List.of() : List.of(batch.sourceUrl()));
-        urls.addAll(fetcher.selectOtherNodes(batch.sourceUrl()));
+        List<String> urls = new ArrayList<>(fetcher.selectOtherNodes(batch.sourceUrl()));
+        if (!isFromOrigin) {
+            // A source that stalls for CLOSE_TIMEOUT would otherwise use up every attempt of a short-lived process.
+            urls.add(batch.isRetry() ? urls.size() : 0, batch.sourceUrl());
+        }
         for (String url : urls) {
             LogProof proof =
                     fetcher.fetchProof(url, batch.trustRoot(), batch.roots()).orElse(null);
