@@ -171,7 +171,7 @@ final class SurvivorLog {
                 }
                 // A restored origin repeats the nodes' own commands, such as audit results.
                 case LogEntry.Control control when control.tokenHash() == null -> {}
-                case LogEntry.FormatUpgrade _ -> {}
+                case LogEntry.FormatUpgrade _, LogEntry.RootCheckpoint _ -> {}
                 // A seal by size can follow, with a timestamp 1 ms after the previous one.
                 case LogEntry.Batch batch -> idDigestsByMillis.put(sealedMillis++, OutcomeJournal.digestIds(batch));
                 default -> lastChangeMillis = sealedMillis;

@@ -14,6 +14,8 @@ import com.finchpost.origin.log.LogFormat;
 import com.finchpost.origin.outcome.OutcomeTable;
 import com.finchpost.origin.state.StateHead;
 import com.finchpost.origin.state.StateStore;
+import com.finchpost.protocol.rootlog.PublishedCheckpoint;
+import com.finchpost.protocol.testing.TestLog;
 import com.finchpost.protocol.version.VersionHeader;
 import com.finchpost.protocol.version.VersionManifest;
 import com.finchpost.protocol.write.Operation;
@@ -95,9 +97,14 @@ class SurvivorLogTest {
 
             assertThat(log.hasChangesAfter(store, head.version(), head.timestampMillis()))
                     .isFalse();
-            log.addEntry(6, hasCommand ? command : encodeBatch(tokenHash, 5));
+            var checkpoint = PublishedCheckpoint.sign(new TestLog(2).signCheckpoint(2, 0), TestLog.NETWORK.onlineKey());
+            log.addEntry(6, new LogEntry.RootCheckpoint(checkpoint).encode());
+            assertThat(log.hasChangesAfter(store, head.version(), head.timestampMillis()))
+                    .as("a checkpoint of the log of roots is no write")
+                    .isFalse();
+            log.addEntry(7, hasCommand ? command : encodeBatch(tokenHash, 5));
             // A retry has recovered ids, but does not show that the entry before it was recovered.
-            log.addEntry(7, encodeBatch(tokenHash, 4));
+            log.addEntry(8, encodeBatch(tokenHash, 4));
             assertThat(log.hasChangesAfter(store, head.version(), head.timestampMillis()))
                     .isTrue();
         }
