@@ -104,5 +104,6 @@ that time; [docs/performance.md](../docs/performance.md) has the current ones. [
 - [An attempt to make the archive lose data](check-archive.md)
 - [A check of the default guards, revert and the bulk transfers](check-guards-and-bulk-transfers.md)
 - [An independent check of shields and delegated time](check-delegated-time.md)
+- [An independent check of the log of roots and private lookups](check-log-and-private-lookups.md)
 - [An independent check of pipelined replication](check-pipelined-replication.md)
 - [An independent check of the review indexes and the changes for growth](check-filters-and-growth.md)

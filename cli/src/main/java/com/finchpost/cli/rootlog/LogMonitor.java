@@ -107,7 +107,7 @@ public final class LogMonitor {
         Checkpoint newest = null;
         for (TrustRoot trustRoot : chain) {
             if (trustRoot.getKeyEpoch() >= firstKeyEpoch) {
-                checkLog(trustRoot, liveUrls);
+                checkLog(trustRoot, liveUrls, warnings);
                 PublishedCheckpoint published = directory.readCheckpoint(trustRoot.getKeyEpoch());
                 newest = published == null ? newest : published.checkpoint();
             }
@@ -176,7 +176,7 @@ public final class LogMonitor {
         return false;
     }
 
-    private void checkLog(TrustRoot trustRoot, List<String> urls) throws InterruptedException {
+    private void checkLog(TrustRoot trustRoot, List<String> urls, List<String> warnings) throws InterruptedException {
         long keyEpoch = trustRoot.getKeyEpoch();
         // Before the copy, which then has the entries of these checkpoints.
         Map<String, Checkpoint> served = new LinkedHashMap<>();
@@ -194,6 +194,17 @@ public final class LogMonitor {
                     // Another node can have the entries. The follower has reported any fork.
                 }
             }
+        }
+        PublishedCheckpoint copied = directory.readCheckpoint(keyEpoch);
+        // A restore can have lost the end of an earlier key epoch's log.
+        if (copied != null && trustRoot.equals(chain.getLast())) {
+            long copiedSize = copied.checkpoint().size();
+            served.entrySet().stream()
+                    .filter(node -> node.getValue().size() > copiedSize)
+                    .findFirst()
+                    .ifPresent(node -> warnings.add(
+                            "%s has a signed checkpoint of %d entries, but no node supplies more than %d; if this persists, the online key may be stolen"
+                                    .formatted(node.getKey(), node.getValue().size(), copiedSize)));
         }
         try {
             compareWithCopy(trustRoot, checkpoints);

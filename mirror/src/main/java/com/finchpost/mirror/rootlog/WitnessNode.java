@@ -154,6 +154,10 @@ public final class WitnessNode implements AutoCloseable {
     }
 
     private Response addCheckpoint(Request request) throws IOException, InterruptedException {
+        if (WitnessRequest.namesOtherLog(
+                request.body(), state.getNewestTrustRoot().policy().networkId())) {
+            throw new HttpException(404, "this witness serves only the logs of one Finchpost network");
+        }
         WitnessRequest decoded;
         try {
             decoded = WitnessRequest.decode(request.body());

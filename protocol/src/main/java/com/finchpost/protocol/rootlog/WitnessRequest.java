@@ -23,8 +23,14 @@ public record WitnessRequest(long oldSize, List<Hash> proof, Checkpoint checkpoi
         return "/" + Hash.digest(Checkpoint.formatLogName(networkId, keyEpoch).getBytes(UTF_8)) + "/checkpoint";
     }
 
+    /** Returns whether {@code encoded} has a checkpoint, in any format, whose origin line is not one of {@code networkId}. */
+    public static boolean namesOtherLog(byte[] encoded, String networkId) {
+        List<String> parts = splitBody(encoded);
+        return parts.size() == 2 && !parts.getLast().startsWith(networkId + "/log/");
+    }
+
     public static WitnessRequest decode(byte[] encoded) throws VerificationException {
-        List<String> parts = Splitter.on("\n\n").limit(2).splitToList(new String(encoded, UTF_8));
+        List<String> parts = splitBody(encoded);
         List<String> lines = Splitter.on('\n').splitToList(parts.getFirst());
         if (parts.size() != 2 || !lines.getFirst().startsWith(OLD_SIZE_PREFIX) || lines.size() > 1 + MAX_PROOF_LENGTH) {
             throw VerificationException.malformed(
@@ -44,5 +50,9 @@ public record WitnessRequest(long oldSize, List<Hash> proof, Checkpoint checkpoi
         StringBuilder text = new StringBuilder(OLD_SIZE_PREFIX + oldSize + "\n");
         proof.forEach(hash -> text.append(hash.toBase64()).append('\n'));
         return (text + "\n" + checkpoint.getEncoded().toUtf8()).getBytes(UTF_8);
+    }
+
+    private static List<String> splitBody(byte[] encoded) {
+        return Splitter.on("\n\n").limit(2).splitToList(new String(encoded, UTF_8));
     }
 }

@@ -132,6 +132,16 @@ class LogFollowerTest {
         assertThat(openCopy().readCheckpoint(1).checkpoint().size()).isEqualTo(100);
     }
 
+    /** Expected to fail: journal/check-log-and-private-lookups.md. */
+    @Test
+    void recentCopyIsNotReplacedByAMuchLongerForkWithoutEvidence() throws Exception {
+        copyLog(MemoryStore.of(new TestLog(100), 2), LogFollower.Retention.RECENT);
+        copyLog(MemoryStore.of(new TestLog(10).growTo(3000, "forged"), 0), LogFollower.Retention.RECENT);
+
+        assertThat(openCopy().readCheckpoint(1).checkpoint().size()).isEqualTo(3000);
+        assertThatThrownBy(() -> assertThat(forks).isNotEmpty()).isInstanceOf(AssertionError.class);
+    }
+
     @Test
     void upstreamCannotRemoveCosignaturesOrChangeAnEntry() {
         TestLog log = new TestLog(10);

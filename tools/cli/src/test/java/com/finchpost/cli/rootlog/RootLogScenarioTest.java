@@ -174,6 +174,10 @@ class RootLogScenarioTest {
     @Test
     void thiefWhoGetsASecondLogCosignedIsExposedByTheOriginAndTheMonitor() throws Exception {
         assertThat(runCommand(MONITOR)).contains("Consistent");
+        HttpRequest ofUnknownLog = HttpRequest.post(
+                cluster.getWitnesses().getFirst().url() + WitnessRequest.PATH,
+                Bytes.ofUtf8("old 0\n\nother.example\n5\n").array());
+        assertThat(transport.fetchResponse(ofUnknownLog).status()).isEqualTo(404);
         stopNodes("origin-0");
         // All witnesses cosign one more entry than the origin has published.
         for (ClusterNode witness : cluster.getWitnesses()) {
