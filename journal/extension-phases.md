@@ -63,7 +63,21 @@ for the 30 lookups around the p99, and for the slowest 30 of 3,000. Their sums d
 **Wrong guess:** that the worker has a slow step. A profile of 50 warm lookups is flat: 0.4 ms of hashing, 0.2 of decoding, and no step above 0.8 ms.
 The warm-up first ran once per client, and made tests with many clients miss a timeout. It now runs once per process.
 
-RESULTS
+## Results
+
+**The benchmark's browsers did not trust the shields' certificates,** in every run before `fed4e74f`, the traced one included. It showed when the direct time request moved the model's new clients to 99 ms and left the real ones at 168.
+On an idle machine of 32 cores, in ms and in the order of the runs; the first two rows alternated on one fleet:
+
+| | p99 | New clients' p50 | p99 at 1% loss |
+|---|---|---|---|
+| The extension of `2724825a`, shields untrusted | 167, 175, 164 | 162, 162, 162 | |
+| That of `1e1632ef`, shields untrusted | 250, 168, 170 | 170, 168, 167 | 238, 201 |
+| **The same, shields trusted** | **154, 151, 151** | **133, 131, 130** | **198** |
+
+The 250 was the fleet's first scenario, in which the model had 166; the virtual processors waited 507 s for the host in that command, and 26 s in the last row's. The last row did not alternate with the earlier extension, and was not traced.
+
+**What stands in the way:** the 120 ms of a cold, forwarded lookup, and 20 to 30 ms in a dozen steps of which none exceeds 5. A browser does not tell a script that a connection has closed, so such a lookup races no second mirror.
+Only a shorter handshake, as [HTTP/3](http3.md) has, removes a round trip. On the slow link the four round trips alone exceed the target.
 
 ## The badge
 
