@@ -74,6 +74,14 @@ public interface ReplicatedLog extends AutoCloseable {
     /** Calls {@link StateMachine#handlePeerRequest} on a member, which may be this node. */
     CompletableFuture<byte[]> sendRequest(String memberId, byte[] request, Duration timeout);
 
+    /**
+     * Uploads {@code byteCount} random bytes to the other members, behind all other calls. They enter no log.
+     *
+     * @return true once a majority has them, or false if too many members are unreachable or of release 0.6.0; fails with
+     *     a {@link java.util.concurrent.TimeoutException} after {@code timeout}
+     */
+    CompletableFuture<Boolean> probeLinks(int byteCount, Duration timeout);
+
     /** Replaces the membership, from any node. Added nodes must be running, with {@code members} in their config. */
     default CompletableFuture<Void> changeMembers(List<Member> members) {
         return changeMembers(members, null);

@@ -22,6 +22,7 @@ import java.util.Objects;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
@@ -132,6 +133,24 @@ class ReplicationTest {
 
             group.limitLinks(Long.MAX_VALUE);
             assertThat(group.awaitIdenticalEntries().contains("after")).isTrue();
+        }
+    }
+
+    @Test
+    void linkProbeTimesOutOnlyOnSlowLinks() throws Exception {
+        try (TestGroup group = new TestGroup(root, 3)) {
+            group.formatAndStart();
+            Node leader = group.awaitLeader();
+            awaitCondition()
+                    .until(() -> leader.log
+                            .probeLinks(1 << 20, Duration.ofMinutes(1))
+                            .get());
+            group.limitLinks(50_000);
+
+            assertThatThrownBy(() -> leader.log
+                            .probeLinks(1 << 20, Duration.ofSeconds(1))
+                            .get())
+                    .hasCauseInstanceOf(TimeoutException.class);
         }
     }
 

@@ -31,6 +31,7 @@ import com.finchpost.origin.state.SealedVersion;
 import com.finchpost.origin.time.ClusterClock;
 import com.finchpost.origin.time.ClusterTime;
 import com.finchpost.origin.time.DelegationEndpoint;
+import com.finchpost.origin.write.LinkProbe;
 import com.finchpost.origin.write.LogFormatUpgrader;
 import com.finchpost.origin.write.WriteEndpoint;
 import com.finchpost.protocol.codec.Json;
@@ -84,6 +85,7 @@ public final class OriginNode implements AutoCloseable {
     private final Closer resources;
     private final CompletableFuture<Void> termination = new CompletableFuture<>();
     private final PeriodicTasks tasks = new PeriodicTasks();
+    private final LinkProbe linkProbe = new LinkProbe();
     private final ClusterSecret secret;
     private final HttpServer server;
     private final ClusterClock clock;
@@ -201,6 +203,7 @@ public final class OriginNode implements AutoCloseable {
         tasks.startTask("members", MEMBERS_SAVE_INTERVAL, () -> new KnownMembers(config).saveMembers(state.log()));
         tasks.startTask("store", StoreSupervisor.INTERVAL, new StoreSupervisor(state)::superviseStore);
         tasks.startTask("log-format", LogFormatUpgrader.INTERVAL, new LogFormatUpgrader(state)::upgradeIfSupported);
+        tasks.startTask("link-probe", LinkProbe.INTERVAL, () -> linkProbe.probeIfDue(state.log()));
         tasks.startTask("clock", ClusterTime.SAMPLE_INTERVAL, time::sampleClocks);
         tasks.startTask("sealer", Duration.ofMillis(config.settings().versionIntervalMillis()), () -> {
             var _ = proposeSeal();
@@ -249,7 +252,7 @@ public final class OriginNode implements AutoCloseable {
         Router router = server.getRouter();
         ExecutorService writeExecutor = Executors.newWorkStealingPool();
         var _ = termination.whenComplete((_, _) -> writeExecutor.shutdown());
-        new WriteEndpoint(state, time, publisher.getSignedVersions(), writeExecutor, server.getMetrics())
+        new WriteEndpoint(state, time, publisher.getSignedVersions(), linkProbe, writeExecutor, server.getMetrics())
                 .registerRoutes(router);
         new EnrolmentEndpoint(state, config, time).registerRoutes(router, runtime.getExecutor());
         new DelegationEndpoint(

@@ -69,15 +69,32 @@ public final class Proposer {
         }
         return CompletableFuture.completedFuture(proposal)
                 .thenComposeAsync(entry -> stageEntry(server, entry), executor)
-                .completeOnTimeout(null, computeStagingTimeout(method, proposal).toMillis(), TimeUnit.MILLISECONDS)
+                .completeOnTimeout(
+                        false, computeStagingTimeout(method, proposal).toMillis(), TimeUnit.MILLISECONDS)
                 .thenCompose(_ -> submitWithTimeout(server, method, proposal));
     }
 
     /** The log commits in order, so a large entry enters it only once a majority has its bytes. */
-    private CompletableFuture<Void> stageEntry(RatisServer server, byte[] entry) {
-        List<String> memberIds = server.getMembers().stream().map(Member::id).toList();
-        return peers.stageEntry(
-                entry, memberIds.stream().filter(id -> !id.equals(nodeId)).toList(), memberIds.size() / 2);
+    private CompletableFuture<Boolean> stageEntry(RatisServer server, byte[] entry) {
+        List<String> peerIds = listPeerIds(server);
+        return peers.stageEntry(entry, peerIds, Math.ceilDiv(peerIds.size(), 2));
+    }
+
+    /** Implements {@link ReplicatedLog#probeLinks}. */
+    CompletableFuture<Boolean> probeLinks(int byteCount, Duration timeout) {
+        return runningServer
+                .get()
+                .map(this::listPeerIds)
+                .map(peerIds -> peers.probeLinks(byteCount, peerIds, Math.ceilDiv(peerIds.size(), 2), timeout))
+                .orElseGet(() -> CompletableFuture.completedFuture(false));
+    }
+
+    /** Half of these, rounded up, form a majority with this node. */
+    private List<String> listPeerIds(RatisServer server) {
+        return server.getMembers().stream()
+                .map(Member::id)
+                .filter(id -> !id.equals(nodeId))
+                .toList();
     }
 
     private static boolean isStaged(PeerMethod method, byte[] proposal) {

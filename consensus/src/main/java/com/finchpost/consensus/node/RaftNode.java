@@ -386,6 +386,11 @@ public final class RaftNode implements ReplicatedLog {
     }
 
     @Override
+    public CompletableFuture<Boolean> probeLinks(int byteCount, Duration timeout) {
+        return proposer.probeLinks(byteCount, timeout);
+    }
+
+    @Override
     public void transferLeadership() {
         Optional<RatisServer> leader = getServer()
                 .filter(server -> server.isLeader() && server.getMembers().size() > 1);

@@ -18,6 +18,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
@@ -100,21 +101,50 @@ public final class PeerClient implements AutoCloseable {
      * Uploads {@code entry} to each member behind all other calls, so that a later append of it carries only a reference.
      * Compresses on the calling thread.
      *
-     * @return completes when {@code requiredCount} members have the entry, or every upload has ended
+     * @return true when {@code requiredCount} members have the entry, or false when every upload has ended without that
      */
-    public CompletableFuture<Void> stageEntry(byte[] entry, List<String> memberIds, int requiredCount) {
-        CompletableFuture<Void> result = new CompletableFuture<>();
-        AtomicInteger stagedCount = new AtomicInteger();
+    public CompletableFuture<Boolean> stageEntry(byte[] entry, List<String> memberIds, int requiredCount) {
         Fragments fragments = Fragments.splitRequest(entry);
-        CompletableFuture<?>[] uploads = memberIds.stream()
+        return awaitUploads(
+                memberIds.stream()
+                        .flatMap(id -> findLink(id).stream())
+                        .map(link -> link.stageEntry(entry, fragments))
+                        .toList(),
+                requiredCount);
+    }
+
+    /** Like {@link #stageEntry}, but with random bytes that nothing uses. The uploads end with the result, or its {@code timeout}. */
+    public CompletableFuture<Boolean> probeLinks(
+            int byteCount, List<String> memberIds, int requiredCount, Duration timeout) {
+        byte[] content = new byte[byteCount];
+        ThreadLocalRandom.current().nextBytes(content);
+        Fragments fragments = Fragments.splitRequest(content);
+        List<Upload> uploads = memberIds.stream()
                 .flatMap(id -> findLink(id).stream())
-                .map(link -> link.stageEntry(entry, fragments).thenAccept(isStaged -> {
-                    if (isStaged && stagedCount.incrementAndGet() >= requiredCount) {
-                        result.complete(null);
-                    }
-                }))
-                .toArray(CompletableFuture[]::new);
-        var _ = CompletableFuture.allOf(uploads).thenRun(() -> result.complete(null));
+                .filter(PeerLink::supportsPipelining)
+                .map(link -> link.uploadFragments(fragments, timeout.multipliedBy(2), ConnectionPool.Priority.LOW))
+                .toList();
+        return awaitUploads(
+                        uploads.stream()
+                                .map(upload -> upload.awaitFragments().handle((_, failure) -> failure == null))
+                                .toList(),
+                        requiredCount)
+                .orTimeout(timeout.toNanos(), TimeUnit.NANOSECONDS)
+                .whenComplete((_, _) -> uploads.forEach(upload -> upload.calls().forEach(call -> call.cancel(false))));
+    }
+
+    private static CompletableFuture<Boolean> awaitUploads(
+            List<CompletableFuture<Boolean>> uploads, int requiredCount) {
+        CompletableFuture<Boolean> result = new CompletableFuture<>();
+        AtomicInteger successCount = new AtomicInteger();
+        var _ = CompletableFuture.allOf(uploads.stream()
+                        .map(upload -> upload.thenAccept(isSuccess -> {
+                            if (isSuccess && successCount.incrementAndGet() >= requiredCount) {
+                                result.complete(true);
+                            }
+                        }))
+                        .toArray(CompletableFuture[]::new))
+                .thenRun(() -> result.complete(requiredCount == 0));
         return result;
     }
 

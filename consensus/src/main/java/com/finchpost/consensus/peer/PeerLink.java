@@ -94,7 +94,7 @@ final class PeerLink {
                 .orElseGet(() -> List.of(uploader.apply(request)));
     }
 
-    private Upload uploadFragments(Fragments fragments, Duration stallTimeout, Priority priority) {
+    Upload uploadFragments(Fragments fragments, Duration stallTimeout, Priority priority) {
         List<ConnectionPool.Call> calls = fragments.fragments().stream()
                 .map(fragment -> new ConnectionPool.Call(
                         Fragments.WRITE_METHOD_NAME, fragment, CallOptions.DEFAULT, stallTimeout, true))

@@ -4,6 +4,7 @@ import com.google.common.base.Ticker;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.function.BooleanSupplier;
 
 /**
  * How many bytes of transactions a node may have proposed and not yet seen applied: {@link #TARGET_DELAY} at the highest
@@ -17,7 +18,7 @@ final class CommitWindow {
     /** The lower bound for {@link #CONGESTION_DURATION} after a late commit or a failure. One connection with 150 ms and 3% loss carries this in about a second. */
     static final int MIN_BYTES = 64 << 10;
 
-    /** The lower bound until {@link #SLOW_LINK_DURATION} after a late commit, so that an idle node accepts the usual load at once. */
+    /** The lower bound until {@link #SLOW_LINK_DURATION} after a late commit, and while the {@link LinkProbe} fails, so that an idle node accepts the usual load at once. */
     static final int SLOW_LINK_BYTES = 256 << 10;
 
     /** The lower bound at other times. A step to 3,000 edits/s then needs two round trips of growth instead of four. */
@@ -39,6 +40,7 @@ final class CommitWindow {
     private record Sample(long expiryNanos, long windowBytes) {}
 
     private final Ticker ticker;
+    private final BooleanSupplier isLinkSlow;
 
     /** Descending by {@code windowBytes}, so the first is the maximum. */
     private final Deque<Sample> samples = new ArrayDeque<>();
@@ -51,7 +53,8 @@ final class CommitWindow {
     /** The last commit, or the end of an idle period. Bytes that commit later were transferred after it. */
     private long progressNanos;
 
-    CommitWindow(Ticker ticker) {
+    CommitWindow(Ticker ticker, BooleanSupplier isLinkSlow) {
+        this.isLinkSlow = isLinkSlow;
         this.ticker = ticker;
         congestionEndNanos = ticker.read();
         slowLinkEndNanos = congestionEndNanos;
@@ -69,7 +72,7 @@ final class CommitWindow {
         if (nowNanos - congestionEndNanos < 0) {
             return MIN_BYTES;
         }
-        return nowNanos - slowLinkEndNanos < 0 ? SLOW_LINK_BYTES : INITIAL_BYTES;
+        return nowNanos - slowLinkEndNanos < 0 || isLinkSlow.getAsBoolean() ? SLOW_LINK_BYTES : INITIAL_BYTES;
     }
 
     int getPendingBytes() {

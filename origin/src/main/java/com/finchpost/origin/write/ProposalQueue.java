@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 
 /**
  * Decides which waiting transactions form the next log entry. Submissions enter the {@link CommitWindow} in their order
@@ -60,8 +61,8 @@ final class ProposalQueue {
     private int pendingEntryCount;
     private boolean isExpressPending;
 
-    ProposalQueue(Ticker ticker) {
-        window = new CommitWindow(ticker);
+    ProposalQueue(Ticker ticker, BooleanSupplier isLinkSlow) {
+        window = new CommitWindow(ticker, isLinkSlow);
     }
 
     synchronized void addSubmission(Submission submission) {

@@ -17,6 +17,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Appends the entries that a {@link ProposalQueue} forms, and refuses what waits too long. Thread-safe. */
@@ -26,9 +27,10 @@ final class WriteBatcher {
 
     private final ReplicatedState state;
     private final Executor executor;
-    private final ProposalQueue queue = new ProposalQueue(Ticker.systemTicker());
+    private final ProposalQueue queue;
 
-    WriteBatcher(ReplicatedState state, Executor executor) {
+    WriteBatcher(ReplicatedState state, Executor executor, BooleanSupplier isLinkSlow) {
+        queue = new ProposalQueue(Ticker.systemTicker(), isLinkSlow);
         this.state = state;
         this.executor = executor;
     }

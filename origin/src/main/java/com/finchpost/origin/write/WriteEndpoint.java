@@ -54,13 +54,14 @@ public final class WriteEndpoint {
             ReplicatedState state,
             ClusterTime time,
             SignedVersionWatch signedVersions,
+            LinkProbe linkProbe,
             Executor executor,
             Metrics metrics) {
         this.state = state;
         this.time = time;
         this.signedVersions = signedVersions;
         this.executor = executor;
-        batcher = new WriteBatcher(state, executor);
+        batcher = new WriteBatcher(state, executor, linkProbe::isSlow);
         outcomeCounts = Maps.toMap(
                 List.of(WriteResult.Outcome.values()),
                 outcome -> metrics.registerCounter(

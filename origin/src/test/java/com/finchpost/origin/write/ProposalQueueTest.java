@@ -21,6 +21,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ProposalQueueTest {
     private static final long NANOS_PER_SECOND = 1_000_000_000;
@@ -33,13 +34,16 @@ class ProposalQueueTest {
     private long nowNanos;
     private long linkIdleNanos;
     private int copyCount;
+    private boolean isLinkSlow;
 
-    private final ProposalQueue queue = new ProposalQueue(new Ticker() {
-        @Override
-        public long read() {
-            return nowNanos;
-        }
-    });
+    private final ProposalQueue queue = new ProposalQueue(
+            new Ticker() {
+                @Override
+                public long read() {
+                    return nowNanos;
+                }
+            },
+            () -> isLinkSlow);
 
     @ParameterizedTest
     @CsvSource({"50000, 50000", "1000000, 1000000", "1000000, 200000", "200000, 5000000", "50000000, 50000000"})
@@ -74,6 +78,16 @@ class ProposalQueueTest {
                 .maxLatency();
 
         assertThrows(AssertionError.class, () -> assertThat(maxLatency).isLessThan(Duration.ofSeconds(4)));
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {80_000, 200_000})
+    void firstOverloadAfterAFailedProbeDelaysASealByUnderFourSeconds(long bytesPerSecond) {
+        isLinkSlow = true;
+
+        assertThat(saturateLink(createTransactions("", 1, 20_000).getFirst(), bytesPerSecond)
+                        .maxLatency())
+                .isLessThan(Duration.ofSeconds(4));
     }
 
     @Test

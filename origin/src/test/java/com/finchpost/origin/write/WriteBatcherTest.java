@@ -51,7 +51,7 @@ class WriteBatcherTest {
                 directory.resolve("absent"),
                 ClusterSecret.generate(),
                 Reflection.newProxy(OriginStateMachine.Listener.class, (_, _, _) -> ""));
-        batcher = new WriteBatcher(new ReplicatedState(machine, log), this::queueTask);
+        batcher = new WriteBatcher(new ReplicatedState(machine, log), this::queueTask, () -> false);
     }
 
     @Test
