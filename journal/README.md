@@ -107,3 +107,4 @@ that time; [docs/performance.md](../docs/performance.md) has the current ones. [
 - [An independent check of the log of roots and private lookups](check-log-and-private-lookups.md)
 - [An independent check of pipelined replication](check-pipelined-replication.md)
 - [An independent check of the review indexes and the changes for growth](check-filters-and-growth.md)
+- [An independent check of staging, unlogged seeding, aliases and edit versions](check-staging-seeding-and-aliases.md)

@@ -74,4 +74,4 @@ The window now starts at 1 MiB. On an idle machine the p99 at 3,000 edits/s was 
 against 1,800, 900 and 300. With a load average of 100 the p99 was 98 s, so the nodes need their processors.
 
 A plain increase failed `ProposalQueueTest` at 50 KB/s, where the lower bound returned every 30 s. So a late commit keeps it at 256 KiB for an hour, and at 64 KiB while the
-window stays over half full. The price is that a node's first overload queues 1 MiB, which exceeds 5 s below 2 Mbit/s.
+window stays over half full. The price is that a node's first overload queues 1 MiB, which exceeds 5 s below 2 Mbit/s, unless [a probe](check-staging-seeding-and-aliases.md#the-initial-window) has found the link slow.
