@@ -64,17 +64,17 @@ class Host:
             write_json(result_file, result)
         print(f"ready after {max(result['ready_seconds'].values(), default=0):.0f} s")
 
-    def restart_nodes(self) -> None:
+    def restart_nodes(self, name: str) -> None:
         """Start this host's nodes again after a power loss."""
         run = self.bundle.read_run()
         result = self.start_nodes(self.bundle.install_release(run["release"]), self.all_ids)
-        write_json(self.output_directory / run["name"] / f"start-{int(time.time()) - run['start_at']}.json", result)
+        write_json(self.output_directory / run["name"] / f"start-{name}.json", result)
 
-    def execute_run(self) -> None:
-        """Do this host's part of the scheduled run."""
-        run = self.bundle.read_run()
-        if (delay := time.time() - run["start_at"]) > self.plan["warmup_seconds"]:
-            raise ValueError(f"run '{run['name']}' started {delay:.0f} s ago; expected the run/ of a new 'schedule'")
+    def execute_run(self, start_at: int) -> None:
+        """Do this host's part of the scheduled run. Copy the bundle to every host before you choose the time."""
+        if (delay := time.time() - start_at) > 0:
+            raise ValueError(f"--start-at passed {delay:.0f} s ago; a late host would skip the load's ramp")
+        run: Json = self.bundle.read_run() | {"start_at": start_at}
         directory = self.output_directory / run["name"]
         directory.mkdir(parents=True)
         write_json(directory / "host.json", self.spec)

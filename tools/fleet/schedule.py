@@ -2,7 +2,6 @@
 
 import itertools
 import json
-import time
 from typing import Any
 
 from bundle import Bundle, Json, write_json
@@ -44,8 +43,8 @@ def compute_edit_limit(run: Json) -> int:
     return int(run["first_edit"] + sum((end - start) * rate for start, end, (rate,) in intervals))
 
 
-def schedule_run(bundle: Bundle, name: str, release: str, delay_seconds: int, phases: list[str] | None) -> None:
-    """Fix the next run's start time, and print the faults that the caller must apply."""
+def schedule_run(bundle: Bundle, name: str, release: str, phases: list[str] | None) -> None:
+    """Fix the next run's release and phases, and print the faults that the caller must apply."""
     bundle.install_release(release)
     plan = bundle.read_plan()
     scheduled = schedule_phases(plan, phases)
@@ -53,7 +52,6 @@ def schedule_run(bundle: Bundle, name: str, release: str, delay_seconds: int, ph
     run = {
         "name": name,
         "release": release,
-        "start_at": int(time.time()) + delay_seconds,
         "total_seconds": scheduled[-1]["end"] + scheduled[-1]["recovery_seconds"],
         "first_edit": compute_edit_limit(bundle.read_run()) if run_file.exists() else 0,
     }
