@@ -14,12 +14,10 @@ from machines import compute_percentile, summarize_hosts, summarize_nodes, summa
 from plot import plot_timeline
 from waits import summarize_waits
 
-# Above either, a phase's waits describe the generators rather than the fleet.
-MAX_LOAD_HOST_BUSY_SHARE = 0.8
+# Above either, waits describe the generators, not the fleet. Load hosts collapse from a busy share of about 0.75.
+MAX_LOAD_HOST_BUSY_SHARE = 0.7
 MAX_GENERATOR_DELAY_MILLIS = 5
 MIN_LISTED_CAUSE_SHARE = 0.02
-# A virtual machine that waits longer for its processors delays its clients, whatever the fleet does.
-MAX_UNDISTURBED_STEAL_SHARE = 0.1
 SUBSET_FIGURES = ("lookups_per_second", "success_ratio", "p50_ms", "p99_ms", "worst_10s_p99_ms", "shield_share")
 
 
@@ -73,14 +71,16 @@ class RunOutputs:
         seconds = range(self.run["start_at"] + phase["measured_from"], self.run["start_at"] + phase["end"])
         interval = ("--unchecked", f"--from={seconds.start}", f"--to={seconds.stop}")
         figures, _ = self.run_load_report(self.reader_files, *interval)
-        undisturbed_hosts = {
+        unsaturated_hosts = {
             host["index"]
             for host in self.hosts
-            if summarize_hosts([host], phase)[0]["steal"] <= MAX_UNDISTURBED_STEAL_SHARE
+            if summarize_hosts([host], phase)[0]["busy_p100"] <= MAX_LOAD_HOST_BUSY_SHARE
         }
+        unsaturated_files = [path for path in self.reader_files if read_host(path)["index"] in unsaturated_hosts]
+        figures["unsaturated_load_hosts"] = len(unsaturated_files) // self.plan["readers_per_host"]
         subsets = {
-            "first_region": [path for path in self.reader_files if read_host(path)["region"] == "region-0"],
-            "undisturbed": [path for path in self.reader_files if read_host(path)["index"] in undisturbed_hosts],
+            "unsaturated_first_region": [path for path in unsaturated_files if read_host(path)["region"] == "region-0"],
+            "unsaturated": unsaturated_files,
         }
         for subset_name, files in subsets.items():
             if files:
@@ -96,7 +96,7 @@ class RunOutputs:
         traces = [
             trace
             for trace in self.traces
-            if trace["started_at"] // 1000 in seconds and trace["host_index"] in undisturbed_hosts
+            if trace["started_at"] // 1000 in seconds and trace["host_index"] in unsaturated_hosts
         ]
         node_by_address = {urlsplit(node["url"]).netloc: node for node in self.plan["nodes"]}
         return {"name": phase["name"], "figures": figures, "hosts": hosts} | summarize_waits(traces, node_by_address)
@@ -158,7 +158,8 @@ def write_report(finchpost: Path, output_directory: Path, run_directories: list[
     problems = [
         f"generators saturated in {phase['name']}" for phase in phases if phase["figures"]["generators_saturated"]
     ]
-    problems += [line for line in diagnostics.splitlines() if line.startswith("disturbance:")]
+    if disturbance_count := diagnostics.count("disturbance:"):
+        problems.append(f"{disturbance_count} disturbances of the generators")
     if wrong_count := total["wrong_answers"] + sum(lookup["outcome"] == "wrong" for lookup in outputs.browser_lookups):
         problems.append(f"{wrong_count} wrong answers")
     command = [str(finchpost), "chaos", "check", *map(str, outputs.list_files("history.jsonl.gz"))]
