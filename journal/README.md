@@ -96,6 +96,7 @@ that time; [docs/performance.md](../docs/performance.md) has the current ones. [
 - [Why this needs several machines](several-machines.md)
 - [Running the fleet on separate machines](fleet.md)
 - [One script for fleet runs](fleet-script.md)
+- [The full fleet, and where its time goes](full-fleet.md)
 - [The history checker](history-checker.md)
 - [Upgrades and first use](operations.md)
 - [What the fixes of 0.6.0 cost on the write and lookup paths](fix-costs.md)

@@ -1,5 +1,7 @@
 # One script for fleet runs
 
+The script has [changed since](full-fleet.md#the-script): it has no snapshots, and other plans.
+
 ## Problem
 
 Earlier fleet runs were driven step by step. `tools/fleet/fleet` derives hosts, phases and faults from a plan in `tools/fleet/plans`.

@@ -4,7 +4,7 @@
 
 One machine can run 1,400 mirrors, but not at 150,000 lookups/s, and not with real sockets between
 hosts. We worked up from 56 mirror processes. Most steps failed first, each for another reason.
-Current figures are in `docs/performance/fleet.md`.
+These runs used releases up to 0.5.0; [full-fleet.md](full-fleet.md) has the later ones.
 
 | Fleet | Load | Result | Cause |
 |---|---|---|---|
@@ -101,3 +101,66 @@ The busiest mirror's modelled Mbit/s, as median and 90th percentile:
 The model matches the measurement, and neither selection matters in it. The cause is the shard with the fewest running holders: about 2 of its 11 when half
 of the fleet is offline. Only forwarding to another region, at 120 ms more, or moving shards would relieve them, and they are still below their cap.
 We changed nothing. With a fifth offline the model's median meets the target, which no run has confirmed.
+
+## 40 one-core mirrors, half of the fleet offline
+
+One region has 80 listed mirrors, of which 40 run and 4 of those are faulty. Each holds 1/8 of 400,000 records behind a 40 Mbit/s cap.
+A second such region, 150 ms away, shares two hosts. There is one origin node, with 300 edits/s. Of the 5,360 lookups/s, 2,570 are from the
+current client and are reported here, for 49 s; the [journal](tail-latency.md#the-fleets-warm-p99) has the rest, and the choice of that window.
+
+| p50 | p99 | Warm p99 | Cold p99 | New p99 | Answered by the origin | Failed or wrong |
+|---|---|---|---|---|---|---|
+| 63 ms | 156 ms (target 300) | 94 ms (target 100) | 169 ms | 928 ms | 0.013% | 0 |
+
+## 766 machines
+
+This size was run only with **release 0.2.0**.
+
+| | |
+|---|---|
+| Machines | 704 mirror hosts of one core and 4 GiB, 5 origin hosts of 6 cores, 54 load hosts of 8, and 3 for the writer, the history recorder and probes |
+| Network | 8 regions, five with an origin node; round trips of 30 ms inside a region and 150 ms between regions, Raft included; TLS |
+| Mirrors | 1,400 in the directory, of which **704 ran**, one per host, from the package. A tenth of those were faulty, churn included. Each held 1/16 of the data behind a 40 Mbit/s cap |
+| Traffic | The [reference traffic](../docs/performance/network.md) at 134 lookups/s per running mirror, **94,300/s** in all, and 300 edits/s, after a 90 s ramp. Every answer was verified, and compared with the expected data |
+| **Scaled down** | Half of the mirrors were offline instead of a fifth, with the load reduced to match. 2M records in 2^18 buckets, at full value sizes |
+
+| | Steady, 40 s | Leader and one region lost, 25 s | Target |
+|---|---|---|---|
+| Lookups | 3,770,761 | 2,361,780 | |
+| Wrong answers | 0 | 0 | 0 |
+| Answered within 10 s | 100% | 100% | 99.99% |
+| p50 | 64 ms | 66 ms | |
+| p99 | 258 ms | 525 ms | 300 ms when steady |
+| p99 of the worst 10 s | 288 ms | 723 ms | 1 s with a region lost |
+| p99 of warm, cold and new clients | **189**, 493, 685 ms | 267, 576, 739 ms | 100 ms warm, when steady |
+| Lookups that the origin answered, worst 10 s | 0.001% | **0.107%** | 0.1% |
+| Acknowledgement p99; every edit was acknowledged | 1.6 s | 3.9 s | 2 s when steady |
+| Origin sync egress | 8.9 copies | | 10 |
+| Bytes received per lookup, handshakes included | 10.5 KB | 10.5 KB | |
+
+The history checker recorded 95 s of its own workload across both windows, and every promise held. In one
+region, over the steady window:
+
+- A mirror host was 58% busy. The mirror's process took 32%, and at most 479 MiB (target 512).
+- A mirror sent 18.4 Mbit/s on average (target 25), and the busiest **27.6**. A [model](#the-busiest-uplink)
+  attributes that to the shard with the fewest running holders, and projects 24 with a fifth of the mirrors offline.
+- A version's data arrived after 1.0 s on average, and always within the root's 2 s delay.
+
+The warm p99 and the origin's share missed their targets. The [simulation](../docs/performance/client.md) reproduces both with that release's client,
+and the current client corrects their causes, but it has not run at this size.
+
+## The load at which a small fleet breaks
+
+24 mirrors on one-core hosts in one region, two of them faulty, each with a quarter of 400,000 records.
+There is one origin node. Each row is 30 s. No lookup failed and no answer was wrong.
+
+| Lookups/s | Share of peak | p50 | p99 | Warm p99 | Mirror hosts busy | Answered by mirrors | Response bodies per mirror | Answered by the origin |
+|---|---|---|---|---|---|---|---|---|
+| 3,200 | 1x | 60 ms | 138 ms | 94 ms | 59% | 3,220/s | 17 Mbit/s | 0 |
+| 6,400 | 2x | 61 ms | 226 ms | 197 ms | 92% | 6,370/s | 32 Mbit/s | 0.5% |
+| 9,650 | 3x | 92 ms | 3.1 s | 1.5 s | 97% | 7,170/s | 36 Mbit/s | 26% |
+
+The fleet is full at about 2.2 times its share, where both the cores and the 40 Mbit/s uplinks are nearly saturated. Its output holds
+beyond that. The origin answered the excess here; for a full fleet it could not, and those lookups would time out. Ten seconds after the
+load returns to 1x, the p99 is 177 ms. An overload of several regions at once is only
+[simulated](admission-control.md#eight-overloaded-regions), and that model still collapses at three times its capacity, about seven times the peak.
