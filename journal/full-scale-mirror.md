@@ -70,7 +70,7 @@ The limits divide by 6: parsing and hashing at 1 and 1.5 GB/s, decompression at 
 The import is five times its limit and half of its target, and happens once, so it was left alone.
 
 **Seeding** a shard of 2.2 GB: half of the buckets after 97 s, 90% after 244 s and all after 302 s, on 1.4 processors. The tail is probably the largest buckets and the growing compactions. On a small mirror, the link's limit is
-450 s, and the 426 CPU-seconds fit within it. [seeding.md](seeding.md) divides them.
+450 s. That run skipped the write-ahead log and took 426 CPU-seconds. The product keeps the log, and its 507 exceed the limit. [seeding.md](seeding.md) divides them.
 
 **Lookups** at 134 a second on one core, with the page cache held at 3.25 GiB for 5.9 GB of files. The origin stood in for the other holders, on loopback without a link limit.
 

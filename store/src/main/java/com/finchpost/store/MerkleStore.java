@@ -130,11 +130,6 @@ public final class MerkleStore implements AutoCloseable {
         state.engine().getWriter().syncWrites();
     }
 
-    /** Makes all {@link Durability#UNLOGGED} commits survive power loss. Does nothing if there is none. */
-    public void flushUnloggedCommits() {
-        state.engine().getWriter().flushUnloggedWrites();
-    }
-
     /** Writes a durable copy that {@link #open} accepts, using hard links. The directory must not exist yet. */
     public void createCheckpoint(Path checkpointDirectory) {
         state.engine().getWriter().createCheckpoint(checkpointDirectory);

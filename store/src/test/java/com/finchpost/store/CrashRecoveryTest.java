@@ -9,7 +9,6 @@ import com.finchpost.protocol.testing.ReferenceTree;
 import com.finchpost.protocol.tree.Mutation;
 import com.finchpost.protocol.tree.RecordKey;
 import com.finchpost.protocol.tree.TreeId;
-import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import java.io.File;
 import java.io.IOException;
 import java.io.RandomAccessFile;
@@ -24,8 +23,6 @@ import java.util.TreeMap;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** After a crash, the store must equal a replay of the number of commits that its metadata records. */
 @Tag("integration")
@@ -47,21 +44,6 @@ class CrashRecoveryTest {
             try (MerkleStore store = MerkleStore.open(Path.of(arguments[0]), OPTIONS)) {
                 while (!System.out.checkError()) {
                     System.out.println(commitNextBatch(store));
-                }
-            }
-        }
-    }
-
-    /** Like {@link WriterProcess}, but logs and prints only two commits in seven. */
-    static final class UnloggedWriterProcess {
-        public static void main(String[] arguments) {
-            try (MerkleStore store = MerkleStore.open(Path.of(arguments[0]), OPTIONS)) {
-                for (int index = 0; !System.out.checkError(); index++) {
-                    if (index % 7 < 5) {
-                        commitNextBatch(store, Durability.UNLOGGED);
-                    } else {
-                        System.out.println(commitNextBatch(store));
-                    }
                 }
             }
         }
@@ -103,11 +85,10 @@ class CrashRecoveryTest {
         }
     }
 
-    @ParameterizedTest
-    @ValueSource(classes = {WriterProcess.class, UnloggedWriterProcess.class})
-    void killedWriterLosesNoCommitUpToTheLastLoggedOne(Class<?> writerClass) throws Exception {
+    @Test
+    void killedWriterLosesNoCommit() throws Exception {
         for (int round = 0; round < 4; round++) {
-            Process writer = startProcess(writerClass);
+            Process writer = startProcess(WriterProcess.class);
             int reportedCount = 0;
             try {
                 for (int line = 0; line < 20 + 7 * round; line++) {
@@ -189,16 +170,11 @@ class CrashRecoveryTest {
     }
 
     private static int commitNextBatch(MerkleStore store) {
-        return commitNextBatch(store, Durability.BUFFERED);
-    }
-
-    @CanIgnoreReturnValue
-    private static int commitNextBatch(MerkleStore store, Durability durability) {
         try (WriteTransaction transaction = store.beginTransaction()) {
             int commitCount = readCommitCount(transaction) + 1;
             transaction.applyAll(TreeId.DATA, createBatch(commitCount - 1));
             transaction.putMetadata(COMMIT_COUNT_KEY, Bytes.ofUtf8(Integer.toString(commitCount)));
-            transaction.commit(durability);
+            transaction.commit(Durability.BUFFERED);
             return commitCount;
         }
     }

@@ -450,10 +450,6 @@ public final class MirrorStore implements AutoCloseable {
         if (current.runPass()) {
             return Duration.ZERO;
         }
-        RepairProgress progress = getProgress();
-        if (progress.isComplete() && !progress.ownedShards().isEmpty()) {
-            opened.finishInitialFill();
-        }
         PublishedVersion latest = replica.getLatest();
         // A bucket that awaits a delta or a repair may still hold a removed record.
         if (latest != null && opened.getStoredTree(TreeId.DATA).isPartOf(latest.topTree())) {

@@ -15,6 +15,7 @@ import com.finchpost.replica.PublishedVersion;
 import com.finchpost.replica.Replica;
 import com.finchpost.replica.repair.FixedVersionTarget;
 import com.finchpost.replica.repair.RepairTarget;
+import com.finchpost.store.Durability;
 import com.finchpost.store.IncompatibleStoreException;
 import com.finchpost.store.MerkleStore;
 import com.finchpost.store.StoreCorruptionException;
@@ -70,9 +71,6 @@ final class StoreWriter implements RepairedStore, AutoCloseable {
     private final DiskMonitor diskMonitor;
     private final UndoLog undoLog;
 
-    @GuardedBy("this")
-    private final InitialFill initialFill;
-
     /** The applied versions since the last resynchronisation. */
     @GuardedBy("this")
     private final WriteHistory history = new WriteHistory();
@@ -111,11 +109,6 @@ final class StoreWriter implements RepairedStore, AutoCloseable {
             opened = MerkleStore.openDeferred(directory, options);
         }
         store = opened;
-        Hash emptyRoot = TopTree.createEmpty(options.bucketBits()).getRootHash();
-        initialFill = new InitialFill(
-                !corruptionSuspected.get()
-                        && getStoredTree(TreeId.DATA).getRootHash().equals(emptyRoot),
-                System.nanoTime());
         undoLog = new UndoLog(directory.resolveSibling(UndoLog.FILE_NAME), replica, store, options.quota());
     }
 
@@ -135,12 +128,6 @@ final class StoreWriter implements RepairedStore, AutoCloseable {
                 undoLog.deleteFile();
             }
         }
-    }
-
-    /** Ends the {@link InitialFill}, and makes its commits durable. */
-    synchronized void finishInitialFill() {
-        initialFill.finishFill();
-        store.flushUnloggedCommits();
     }
 
     MerkleStore getStore() {
@@ -312,7 +299,6 @@ final class StoreWriter implements RepairedStore, AutoCloseable {
             return false;
         }
         if (tree == TreeId.DATA) {
-            initialFill.recordPatch(current, System.nanoTime());
             commitDataChanges(transaction -> {
                 current.forEach(mutation -> transaction.apply(tree, mutation));
                 return new DataChanges(current, /* mayStartUndoLog= */ true);
@@ -417,12 +403,11 @@ final class StoreWriter implements RepairedStore, AutoCloseable {
                 .anyMatch(header -> header.dataRoot().equals(tree.getRootHash()));
     }
 
-    @GuardedBy("this")
     private void commitTransaction(Consumer<WriteTransaction> changes) {
         try (WriteTransaction transaction = store.beginTransaction()) {
             changes.accept(transaction);
             // A write that is lost in a crash is one more differing bucket.
-            transaction.commit(initialFill.selectDurability(System.nanoTime()));
+            transaction.commit(Durability.BUFFERED);
         }
     }
 

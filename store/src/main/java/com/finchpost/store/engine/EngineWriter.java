@@ -9,14 +9,12 @@ import org.rocksdb.CompactRangeOptions;
 import org.rocksdb.CompactRangeOptions.BottommostLevelCompaction;
 import org.rocksdb.FlushOptions;
 import org.rocksdb.RocksDB;
-import org.rocksdb.RocksDBException;
 
 /** Serialises the writes of one engine, so that a crash at any point leaves a prefix of them. Thread-safe. */
 public final class EngineWriter {
     private final Engine engine;
 
     private volatile long logMergeSequence;
-    private volatile boolean hasUnloggedWrites;
 
     EngineWriter(Engine engine) {
         this.engine = engine;
@@ -29,31 +27,11 @@ public final class EngineWriter {
         if (engine.reservations != null) {
             engine.reservations.reserveSpace(batch);
         }
-        if (durability != Durability.UNLOGGED) {
-            // A recovery would otherwise replay this write without its predecessors.
-            flushUnloggedWrites();
-        }
         if (batch.deletesLeafLog()) {
             logMergeSequence = engine.call(RocksDB::getLatestSequenceNumber) + 1;
         }
         batch.writeTo(
-                engine,
-                switch (durability) {
-                    case UNLOGGED -> SharedResources.UNLOGGED_WRITE;
-                    case BUFFERED -> SharedResources.BUFFERED_WRITE;
-                    case SYNC -> SharedResources.SYNCED_WRITE;
-                });
-        hasUnloggedWrites = durability == Durability.UNLOGGED;
-    }
-
-    /** Makes all {@link Durability#UNLOGGED} writes survive power loss. Does nothing if there is none. */
-    public void flushUnloggedWrites() {
-        if (hasUnloggedWrites) {
-            synchronized (this) {
-                engine.run(this::flushMemtables);
-                hasUnloggedWrites = false;
-            }
-        }
+                engine, durability == Durability.SYNC ? SharedResources.SYNCED_WRITE : SharedResources.BUFFERED_WRITE);
     }
 
     /** Returns a sequence number that only snapshots after the last deletion of a leaf log reach. */
@@ -63,7 +41,6 @@ public final class EngineWriter {
 
     /** Makes all completed writes survive power loss. */
     public void syncWrites() {
-        flushUnloggedWrites();
         engine.run(RocksDB::syncWal);
     }
 
@@ -79,19 +56,15 @@ public final class EngineWriter {
     /** Implements {@link Engine#purgeDeletedEntries} for a store without a quota. */
     void purgeColumn(Column column) {
         engine.run(database -> {
-            flushMemtables(database);
-            try (CompactRangeOptions compaction = new CompactRangeOptions()
-                    .setExclusiveManualCompaction(false)
-                    .setBottommostLevelCompaction(BottommostLevelCompaction.kForceOptimized)) {
+            try (FlushOptions flush = new FlushOptions().setWaitForFlush(true).setAllowWriteStall(true);
+                    CompactRangeOptions compaction = new CompactRangeOptions()
+                            .setExclusiveManualCompaction(false)
+                            .setBottommostLevelCompaction(BottommostLevelCompaction.kForceOptimized)) {
+                database.flush(
+                        flush,
+                        Arrays.stream(Column.values()).map(engine::getHandle).toList());
                 database.compactRange(engine.getHandle(column), null, null, compaction);
             }
         });
-    }
-
-    private void flushMemtables(RocksDB database) throws RocksDBException {
-        try (FlushOptions flush = new FlushOptions().setWaitForFlush(true).setAllowWriteStall(true)) {
-            database.flush(
-                    flush, Arrays.stream(Column.values()).map(engine::getHandle).toList());
-        }
     }
 }

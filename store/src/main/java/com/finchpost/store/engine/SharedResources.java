@@ -42,7 +42,6 @@ final class SharedResources {
     static final Filter BLOOM_FILTER = new BloomFilter(10);
     static final CompressionOptions FAST_ZSTD =
             new CompressionOptions().setEnabled(true).setLevel(1);
-    static final WriteOptions UNLOGGED_WRITE = new WriteOptions().setDisableWAL(true);
     static final WriteOptions BUFFERED_WRITE = new WriteOptions();
     static final WriteOptions SYNCED_WRITE = new WriteOptions().setSync(true);
 
