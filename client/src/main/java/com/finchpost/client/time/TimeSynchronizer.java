@@ -213,7 +213,7 @@ public final class TimeSynchronizer {
     /** Renews the device's evidence through {@code node}, which then closes the connection. */
     boolean tryRefreshOriginProof(NodeAddress node, Duration timeout) throws InterruptedException {
         try {
-            var _ = requestProof(node, AcceptedProofs.ORIGIN, true, timeout);
+            var _ = requestProof(node, AcceptedProofs.ORIGIN, true, timeout, null);
             return true;
         } catch (AttemptException _) {
             return false;
@@ -250,7 +250,7 @@ public final class TimeSynchronizer {
     private Verdict renewAtAnsweringNode(RootTime root, PendingAnswer pending, AcceptedProofs requested)
             throws AttemptException, InterruptedException {
         try {
-            var _ = requestProof(pending.getNode(), requested, false, REQUEST_TIMEOUT);
+            var _ = requestProof(pending.getNode(), requested, false, REQUEST_TIMEOUT, null);
         } catch (AttemptException e) {
             if (e.getRejection().isPresent()) {
                 throw e;
@@ -282,11 +282,19 @@ public final class TimeSynchronizer {
     }
 
     private TimeProof requestProof(
-            NodeAddress node, AcceptedProofs requested, boolean closesConnection, Duration timeout)
+            NodeAddress node,
+            AcceptedProofs requested,
+            boolean closesConnection,
+            Duration timeout,
+            @Nullable RunningSearch owner)
             throws AttemptException, InterruptedException {
         Nonce nonce = getOrCreateNonce();
         TimeProof proof = fetcher.fetchTime(node, new TimeRequest(nonce.value(), requested), closesConnection, timeout);
-        recordProof(proof, nonce);
+        synchronized (this) {
+            recordProof(proof, nonce);
+            // A renewal must not join a search that already has its proof, and so sends no further request.
+            searches.remove(requested, owner);
+        }
         return proof;
     }
 
@@ -329,7 +337,7 @@ public final class TimeSynchronizer {
         RunningSearch(AcceptedProofs requested) {
             this.requested = requested;
             search = searcher.startTimeSearch(attempt -> Optional.of(new SearchTask.Accepted<>(
-                    requestProof(attempt.getNode(), requested, false, attempt.getTimeout()), 0)));
+                    requestProof(attempt.getNode(), requested, false, attempt.getTimeout(), this), 0)));
         }
 
         @Override
@@ -347,7 +355,7 @@ public final class TimeSynchronizer {
                     if (isSignerMissing && root != null) {
                         bound.updateState((state, now) -> state.recordOutage(root, requested, now));
                     }
-                    searches.remove(requested);
+                    searches.remove(requested, this);
                 }
                 ended.countDown();
             }
