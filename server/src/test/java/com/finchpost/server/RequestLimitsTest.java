@@ -176,20 +176,23 @@ class RequestLimitsTest extends ServerFixture {
         HttpServer server =
                 startServer(ServerConfig.ofLoopback(0).withLimits(new ServerConfig.Limits(null, null, 600_000)));
         server.getRouter().get("/", TrafficClass.CLIENT, request -> LARGE_RESPONSE.toFuture());
-        OutputStream output = openSocket(server, "127.0.0.1").getOutputStream();
+        Socket socket = openSocket(server, "127.0.0.1");
+        OutputStream output = socket.getOutputStream();
         output.write("PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n".getBytes(US_ASCII));
         // SETTINGS and WINDOW_UPDATE for 1 GiB windows, then a GET whose response fills the socket buffers.
-
         writeHex(
                 output,
                 "000006 04 00 00000000 0004 40000000" + "000004 08 00 00000000 40000000"
                         + "000003 01 05 00000001 828684");
+        await().atMost(TIMEOUT).until(() -> socket.getInputStream().available() > 1024);
         try {
             for (int streamId = 3; streamId < 38_000; streamId += 2) {
-                // HEADERS with the method HEAD, then RST_STREAM.
+                // HEADERS for HEAD /index.html, then RST_STREAM. The path has no route, so the 404 is written at once.
+                // A saturated event loop would queue a routed request, and the reset would cancel it without a
+                // response.
                 writeHex(
                         output,
-                        "000008 01 05 %1$08x 020448454144 8684 000004 03 00 %1$08x 00000008".formatted(streamId));
+                        "000008 01 05 %1$08x 020448454144 8685 000004 03 00 %1$08x 00000008".formatted(streamId));
             }
         } catch (IOException _) {
             // The server has already closed the connection.
