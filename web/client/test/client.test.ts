@@ -347,13 +347,16 @@ it('with the parameters of a browser, hedges start at most 4 downloads of a slow
   assert.equal(fleet.listRequests('/v1/lookup').length, 4);
 });
 
+/** The client's clock and timers are frozen, so a lookup that waits for any retry or timeout never resolves. */
 async function assertLookupBesideRefusals(
   context: TestContext,
   refusedCount: number,
-  timeoutMs: number,
+  maxCpuMs: number,
 ): Promise<void> {
+  context.mock.timers.enable({ apis: ['setTimeout'] });
   const fleet = new FakeFleet(1);
-  const client = await fleet.openClient();
+  const reading = new AdjustableClock().readClock();
+  const client = await fleet.openClient({ clock: () => reading });
   context.after(() => client.close());
   const { version } = await client.lookupCompanies(['shop.example']);
   const servedQuery = fleet.listRequests('/v1/lookup')[0]?.parameters.get('q');
@@ -364,8 +367,11 @@ async function assertLookupBesideRefusals(
   for (let index = 0; index < refusedCount; index++) {
     client.lookupCompanies([`shop-${index}.example`]).catch(() => undefined);
   }
-  const signal = AbortSignal.timeout(timeoutMs);
-  assert.equal((await client.lookupCompanies(['shop.example'], { signal })).version, version);
+  const startUsage = process.cpuUsage();
+  assert.equal((await client.lookupCompanies(['shop.example'])).version, version);
+  const { user, system } = process.cpuUsage(startUsage);
+  const cpuMs = (user + system) / 1000;
+  assert.ok(cpuMs <= maxCpuMs, `the lookup took ${cpuMs} ms of CPU time, over ${maxCpuMs} ms`);
 }
 
 it('searches that nodes refuse do not block another lookup', (context) =>

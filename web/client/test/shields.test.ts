@@ -1,8 +1,7 @@
 import assert from 'node:assert/strict';
-import { describe, it } from 'node:test';
+import { afterEach, beforeEach, describe, it, mock } from 'node:test';
 import { setImmediate, setTimeout } from 'node:timers/promises';
 import { type ClientOptions, MemoryStateStore } from '../src/index.js';
-import { HintStore } from '../src/state/hint-store.js';
 import { AdjustableClock } from './support/adjustable-clock.js';
 import {
   createAddress,
@@ -11,7 +10,6 @@ import {
   type FakeRequest,
 } from './support/fake-fleet.js';
 import { createDelegatedProof, createTrustRoot, createVersion } from './support/test-network.js';
-import { waitUntil } from './support/wait.js';
 
 const SHOP = ['shop.example'];
 const HOUR_MS = 3_600_000;
@@ -110,17 +108,6 @@ describe('with shields', { concurrency: true }, () => {
     assert.equal(await device.store.readValue('time'), undefined);
   });
 
-  it('a restarted worker keeps the delegated proof of its session', async () => {
-    const device = new Device();
-    device.isOriginUp = false;
-    const options = device.createWorkerOptions();
-    await device.lookupShop(options);
-    device.fleet.requests.length = 0;
-    assert.equal((await device.lookupShop(options)).timeSource, 'delegated_proof');
-    assert.deepEqual(device.fleet.listRequests('/v1/time'), []);
-    assert.equal(await device.store.readValue('time'), undefined);
-  });
-
   it("a demanded proof is the origin's", async () => {
     assert.equal((await new Device().lookupShop({ minTimeSource: 'proof' })).timeSource, 'proof');
   });
@@ -215,6 +202,35 @@ describe('with shields', { concurrency: true }, () => {
     });
   }
 
+  it('close abandons a slow check, which the next process completes', async () => {
+    const device = new Device();
+    device.intercept = ({ path }) =>
+      path === '/v1/confirmed-root' ? new Promise(() => undefined) : undefined;
+    await device.lookupShop();
+    assert.equal(device.listCheckedNodes().includes('origin'), false);
+    device.intercept = ({ path }) =>
+      path === '/v1/confirmed-root' ? setTimeout(1500, undefined) : undefined;
+    await device.lookupShop();
+    assert.equal(device.listOriginProofRequests().length, 1);
+  });
+});
+
+// `close` abandons a shield's check after 1 s. With frozen timers, it awaits the check on a busy machine too.
+describe('with shields and frozen timers', () => {
+  beforeEach(() => mock.timers.enable({ apis: ['setTimeout'] }));
+  afterEach(() => mock.timers.reset());
+
+  it('a restarted worker keeps the delegated proof of its session', async () => {
+    const device = new Device();
+    device.isOriginUp = false;
+    const options = device.createWorkerOptions();
+    await device.lookupShop(options);
+    device.fleet.requests.length = 0;
+    assert.equal((await device.lookupShop(options)).timeSource, 'delegated_proof');
+    assert.deepEqual(device.fleet.listRequests('/v1/time'), []);
+    assert.equal(await device.store.readValue('time'), undefined);
+  });
+
   it('checks ask one shield in turn every 5 minutes, and close the connection', async () => {
     const device = new Device();
     for (let count = 0; count < 5; count++) await device.lookupAfter(170_000);
@@ -259,26 +275,10 @@ describe('with shields', { concurrency: true }, () => {
       const needsOrigin = ['refusing', 'eclipsed'].includes(shieldState);
       const client = await device.openClient();
       await client.lookupCompanies(SHOP);
-      // `close` waits for the origin's check, but only 1 s for a shield's.
-      const readCheck = () =>
-        new HintStore(device.store).loadHint<{ isComplete: boolean }>('shield-check');
-      await waitUntil(async () => needsOrigin || (await readCheck())?.isComplete);
       await client.close();
       await setImmediate();
       assert.equal(device.listCheckedNodes().includes('origin'), needsOrigin);
       assert.equal((await device.lookupShop()).keyEpoch, 2n);
     });
   }
-
-  it('close abandons a slow check, which the next process completes', async () => {
-    const device = new Device();
-    device.intercept = ({ path }) =>
-      path === '/v1/confirmed-root' ? new Promise(() => undefined) : undefined;
-    await device.lookupShop();
-    assert.equal(device.listCheckedNodes().includes('origin'), false);
-    device.intercept = ({ path }) =>
-      path === '/v1/confirmed-root' ? setTimeout(1500, undefined) : undefined;
-    await device.lookupShop();
-    assert.equal(device.listOriginProofRequests().length, 1);
-  });
 });
