@@ -94,6 +94,7 @@ describe('the extension', () => {
     for (const [behavior, reason] of Object.entries(EXPECTED_REASONS)) {
       it(behavior, async () => {
         const initialCount = await countFailures(session, 'proxy-1', reason);
+        const { lastError: initialError } = await session.readDiagnostics();
         const isCaught = async () =>
           (await countFailures(session, 'proxy-1', reason)) > initialCount;
         await cluster.setBehavior(faultyMirror, behavior);
@@ -112,7 +113,10 @@ describe('the extension', () => {
           faulty.releaseLookups();
           await waitUntil(async () => (await isCaught()) || (await listContents()).length > 1);
           honest.releaseLookups();
-          await badge.waitForText('.badge', /verified|Cannot verify/);
+          // After 8 s the badge reads "Cannot verify" although the search continues.
+          await badge.waitUntilVerified();
+          const { lastError } = await session.readDiagnostics();
+          assert.equal(lastError, initialError, 'the first search must find the answer');
           const answers = (await listContents()).filter(
             (text) => !/^(Checking|Cannot verify)/.test(text),
           );
