@@ -7,7 +7,7 @@ import { DevToolsBrowser, type Tab } from './devtools-browser.js';
 import { type BadgeTimes, ExtensionProfile, OBSERVERS } from './extension-profile.js';
 import { buildRelease, getHost } from './release-build.js';
 import { getPageUrl, type PageKind, SHOP_RESOLVER_ARGUMENT } from './shop-server.js';
-import { BROWSER_REGION, runWithLinks, type Testbed } from './testbed.js';
+import { BROWSER_REGION, countRoundTripsDuring, runWithLinks, type Testbed } from './testbed.js';
 
 export type Figures = Record<string, number>;
 type Scenario = (testbed: Testbed, sampleCount: number) => Promise<Figures>;
@@ -18,7 +18,7 @@ const WORKER_IDLE_TIMEOUT_MS = 30_000;
 const WARMUP_LOOKUP_COUNT = 5;
 /** Samples that need a new profile or a long wait are this much rarer. */
 const SLOW_SAMPLE_DIVISOR = 10;
-/** So long that processing time cannot be mistaken for a round trip. */
+/** So long that a host finishes one flight of packets before the next arrives, also on a busy machine. */
 const COUNTED_ROUND_TRIP_MS = 400;
 /** Makes an answer of about 15 KB, just above the default initial congestion window of TCP. */
 const COUNTED_PAGE_VALUE_BYTES = 31_000;
@@ -159,11 +159,11 @@ const countRoundTrips: Scenario = async (testbed, sampleCount) => {
   return runProfile((profile) =>
     runWithLinks({ round_trips }, async () => {
       const countMedian = async (prepare: () => Promise<void>) => {
-        const durations = await collectSamples(Math.ceil(sampleCount / 6), async () => {
+        const counts = await collectSamples(Math.ceil(sampleCount / 6), async () => {
           await prepare();
-          return profile.measureLookup(companies.shift());
+          return countRoundTripsDuring(() => profile.measureLookup(companies.shift()));
         });
-        return Math.floor(getQuantile(durations, 0.5) / COUNTED_ROUND_TRIP_MS);
+        return getQuantile(counts, 0.5);
       };
       // A new connection, whose retransmission timeout fits these links.
       await profile.closeConnections();
@@ -171,7 +171,8 @@ const countRoundTrips: Scenario = async (testbed, sampleCount) => {
       return {
         idle_round_trips: await countMedian(() => setTimeout(10 * COUNTED_ROUND_TRIP_MS)),
         new_connection_round_trips: await countMedian(() =>
-          setTimeout(IDLE_MS).then(() => profile.closeConnections()),
+          // The closing handshake ends before the count starts.
+          profile.closeConnections().then(() => setTimeout(IDLE_MS)),
         ),
       };
     }),

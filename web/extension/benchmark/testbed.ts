@@ -118,6 +118,16 @@ export async function runWithLinks<Result>(
   return action().finally(() => writeConditions(previous));
 }
 
+/** Returns the number of sequential round trips that the emulated network observes during `action`. */
+export async function countRoundTripsDuring(action: () => Promise<unknown>): Promise<number> {
+  const path = process.env.FINCHPOST_ROUND_TRIPS;
+  assert.ok(path, "the benchmark must be started by 'finchpost bench browser'");
+  const readCount = async () => (await readFile(path)).readInt32BE();
+  const initialCount = await readCount();
+  await action();
+  return (await readCount()) - initialCount;
+}
+
 /** Keeps every score, and one review more than a page of each company that has as many. */
 async function generateData(): Promise<{ records: ImportRecord[]; companies: Company[] }> {
   const output = await runCommand(FINCHPOST_COMMAND, [

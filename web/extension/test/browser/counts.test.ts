@@ -3,7 +3,7 @@ import assert from 'node:assert/strict';
 import { it } from 'node:test';
 import { FINCHPOST_COMMAND, runCommand } from '../../../client/test/support/test-cluster.js';
 
-const MAX_COUNTS = {
+const EXPECTED_COUNTS = {
   idle_round_trips: 1,
   new_connection_round_trips: 3,
   other_page_requests: 0,
@@ -17,8 +17,8 @@ it('the extension stays within its counts of round trips and requests', async ()
   const output = await runCommand(FINCHPOST_COMMAND, ['bench', 'browser', ...options.split(' ')]);
   const figures = JSON.parse(output) as Record<string, number | null>;
   assert.equal(figures.lookups_for_20_pages, 1, 'the benchmark must observe the one lookup');
-  for (const [key, maxCount] of Object.entries(MAX_COUNTS)) {
-    assert.ok((figures[key] ?? Infinity) <= maxCount, `${key} exceeds ${maxCount}: ${output}`);
+  for (const [key, expectedCount] of Object.entries(EXPECTED_COUNTS)) {
+    assert.equal(figures[key], expectedCount, `${key} is not ${expectedCount}: ${output}`);
   }
 });
 

@@ -21,6 +21,9 @@ public final class EmulatedNetwork {
     /** Names the JSON file of the current {@link LinkConditions}. Any process inside may replace it atomically. */
     private static final String CONDITIONS_VARIABLE = "FINCHPOST_LINK_CONDITIONS";
 
+    /** Names the file of the {@link RoundTripCounter}. */
+    private static final String ROUND_TRIPS_VARIABLE = "FINCHPOST_ROUND_TRIPS";
+
     private EmulatedNetwork() {}
 
     /** Returns whether this process runs inside an emulated network. */
@@ -38,6 +41,8 @@ public final class EmulatedNetwork {
         Path conditionsFile = Files.createTempFile("finchpost-links-", ".json");
         conditionsFile.toFile().deleteOnExit();
         JsonFiles.writeFile(conditionsFile, conditions);
+        Path roundTripsFile = Files.createTempFile("finchpost-round-trips-", ".bin");
+        roundTripsFile.toFile().deleteOnExit();
         List<String> arguments = new ArrayList<>(List.of("unshare", "--net"));
         if (!System.getProperty("user.name").equals("root")) {
             arguments.add("--map-root-user");
@@ -50,6 +55,7 @@ public final class EmulatedNetwork {
         arguments.addAll(command);
         ProcessBuilder builder = new ProcessBuilder(arguments);
         builder.environment().put(CONDITIONS_VARIABLE, conditionsFile.toString());
+        builder.environment().put(ROUND_TRIPS_VARIABLE, roundTripsFile.toString());
         builder.environment().merge("PATH", "/usr/sbin:/sbin", (path, systemPath) -> path + ":" + systemPath);
         return startChild(builder).waitFor();
     }
@@ -69,7 +75,15 @@ public final class EmulatedNetwork {
     }
 
     static Path getConditionsFile() {
-        String path = System.getenv(CONDITIONS_VARIABLE);
+        return getFile(CONDITIONS_VARIABLE);
+    }
+
+    static Path getRoundTripsFile() {
+        return getFile(ROUND_TRIPS_VARIABLE);
+    }
+
+    private static Path getFile(String variableName) {
+        String path = System.getenv(variableName);
         checkState(path != null, "this command must run under 'finchpost emulate-network'");
         return Path.of(path);
     }

@@ -25,7 +25,11 @@ final class PacketRelay {
     private static final int PROTOCOL_OFFSET = 9;
     private static final int SOURCE_OFFSET = 12;
     private static final int DESTINATION_OFFSET = 16;
+    private static final int TCP = 6;
     private static final int UDP = 17;
+    private static final int TCP_DATA_OFFSET = 12;
+    private static final int TCP_FLAGS_OFFSET = 13;
+    private static final int TCP_SYN = 2;
     private static final int MAX_READS_BETWEEN_DELIVERIES = 32;
     private static final long IDLE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
 
@@ -38,6 +42,7 @@ final class PacketRelay {
 
     private final TunQueue device;
     private final Counters counters;
+    private final RoundTripCounter roundTripCounter;
     private final MemorySegment packet = Arena.global().allocate(MTU, Integer.BYTES);
     private final DelayLine regionalLine = new DelayLine();
     private final DelayLine remoteLine = new DelayLine();
@@ -47,9 +52,10 @@ final class PacketRelay {
     private volatile LinkConditions conditions = LinkConditions.REFERENCE;
     private volatile int[] unreachableAddresses = {};
 
-    PacketRelay(TunQueue device, Counters counters) {
+    PacketRelay(TunQueue device, Counters counters, RoundTripCounter roundTripCounter) {
         this.device = device;
         this.counters = counters;
+        this.roundTripCounter = roundTripCounter;
     }
 
     void setConditions(LinkConditions value) {
@@ -97,13 +103,27 @@ final class PacketRelay {
         }
         boolean hasClient = EmulatedAddresses.isClientAddress(source) || EmulatedAddresses.isClientAddress(destination);
         int accessMillis = hasClient ? current.accessMillis() : 0;
+        int stamp = EmulatedAddresses.isClientAddress(source)
+                ? roundTripCounter.stampRequest()
+                : hasClient && !isBareAcknowledgment(length) ? roundTripCounter.stampResponse() : 0;
         if (EmulatedAddresses.isSameRegion(source, destination)) {
             (hasClient ? regionalAccessLine : regionalLine)
-                    .addPacket(length, current.roundTrips().regionalMillis() + accessMillis);
+                    .addPacket(length, current.roundTrips().regionalMillis() + accessMillis, stamp);
         } else {
             (hasClient ? remoteAccessLine : remoteLine)
-                    .addPacket(length, current.roundTrips().remoteMillis() + accessMillis);
+                    .addPacket(length, current.roundTrips().remoteMillis() + accessMillis, stamp);
         }
+    }
+
+    /** Returns whether the packet is a TCP segment with neither SYN nor data. */
+    private boolean isBareAcknowledgment(int length) {
+        if (packet.get(JAVA_BYTE, PROTOCOL_OFFSET) != TCP) {
+            return false;
+        }
+        int ipHeaderLength = 4 * (packet.get(JAVA_BYTE, 0) & 0xf);
+        int tcpHeaderLength = 4 * (packet.get(JAVA_BYTE, ipHeaderLength + TCP_DATA_OFFSET) >> 4 & 0xf);
+        return length == ipHeaderLength + tcpHeaderLength
+                && (packet.get(JAVA_BYTE, ipHeaderLength + TCP_FLAGS_OFFSET) & TCP_SYN) == 0;
     }
 
     private boolean isUnreachable(int address) {
@@ -116,11 +136,12 @@ final class PacketRelay {
 
         private final MemorySegment packets = Arena.global().allocate((long) CAPACITY * MTU);
         private final int[] lengths = new int[CAPACITY];
+        private final int[] stamps = new int[CAPACITY];
         private final long[] dueNanos = new long[CAPACITY];
         private int firstIndex;
         private int size;
 
-        void addPacket(int length, int roundTripMillis) {
+        void addPacket(int length, int roundTripMillis, int stamp) {
             if (size == CAPACITY) {
                 counters.overflowed().increment();
                 return;
@@ -128,6 +149,7 @@ final class PacketRelay {
             int index = (firstIndex + size++) % CAPACITY;
             MemorySegment.copy(packet, 0, packets, (long) index * MTU, length);
             lengths[index] = length;
+            stamps[index] = stamp;
             dueNanos[index] = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(roundTripMillis) / 2;
         }
 
@@ -141,6 +163,7 @@ final class PacketRelay {
                 if (latenessNanos > TimeUnit.MILLISECONDS.toNanos(LATE_THRESHOLD_MILLIS)) {
                     counters.late().increment();
                 }
+                roundTripCounter.recordDelivery(stamps[firstIndex]);
                 boolean accepted = device.writePacket(packets.address() + (long) firstIndex * MTU, lengths[firstIndex]);
                 (accepted ? counters.delivered() : counters.overflowed()).increment();
             }

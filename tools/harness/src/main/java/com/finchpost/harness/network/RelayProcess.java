@@ -62,9 +62,10 @@ public final class RelayProcess {
 
     public static void main(String[] arguments) throws Throwable {
         var counters = new PacketRelay.Counters();
+        var roundTripCounter = new RoundTripCounter(EmulatedNetwork.getRoundTripsFile());
         List<PacketRelay> relays = new ArrayList<>();
         while (relays.size() * PROCESSORS_PER_QUEUE < Runtime.getRuntime().availableProcessors()) {
-            relays.add(new PacketRelay(new TunQueue(DEVICE_NAME), counters));
+            relays.add(new PacketRelay(new TunQueue(DEVICE_NAME), counters, roundTripCounter));
         }
         runProgram(IP_COMMANDS.formatted(PacketRelay.MTU, arguments[0]), "ip", "-batch", "-");
         runProgram(String.join("\n", KERNEL_SETTINGS), "sysctl", "--quiet", "--load=-");
