@@ -131,6 +131,8 @@ class AtomicAppendsTest {
             follower.appendEntries(
                     group.createAppend(3, FIRST).toBuilder().setLeaderCommit(2).build());
             assertThat(follower.getCommitIndex()).isEqualTo(2);
+            // A refused truncation still evicts the entry from the cache. Ratis would then retry applying it forever.
+            awaitCondition().until(follower::getAppliedPosition, COMMITTED::equals);
         }
         return lateAppend;
     }
