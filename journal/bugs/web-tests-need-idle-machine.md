@@ -1,11 +1,12 @@
-# Four web tests needed an idle machine
+# Web tests needed an idle machine
 
-**Found by** a full test run at a load of 250 on 32 cores. The product was right in each case.
+**Found by** full test runs at loads of up to 250 on 32 cores. The product was right in each case.
 
 | Test | Cause | Fix |
 |---|---|---|
 | `shields.test.ts`, the checks | `close` abandons a shield's check after 1 s, by design | Timers are frozen, so `close` awaits the check |
 | `client.test.ts`, 1,000 refused searches | A timeout of 3 s on 0.6 s of computation | The clock and timers are frozen, so any wait fails the test. The 3 s bound CPU time |
+| `private-lookup.test.ts`, the gateways' failures | After 1.5 s a search also tries the origin, which adds a failure to the list | The clock and timers are frozen |
 | `faults.test.ts`, `trickle` | The answer takes 6.8 s, of which 5 s are the attempt's timeout. At 8 s the badge reads "Cannot verify" while the search continues, and the test took that for its end | It waits for the answer, and asserts that no search has failed |
 | `counts.test.ts` | It divided one duration by 400 ms, so a local delay counted as round trips. Usually that delay is 20 to 50 ms | The packet relay counts round trips with a logical clock (`RoundTripCounter`), and the test asserts equality |
 

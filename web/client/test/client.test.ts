@@ -6,6 +6,7 @@ import { BROWSER_PARAMETERS } from '../src/policy/policy-parameters.js';
 import { Search } from '../src/policy/search.js';
 import { AdjustableClock } from './support/adjustable-clock.js';
 import { createAddress, createResponse, FakeFleet } from './support/fake-fleet.js';
+import { freezeTime } from './support/frozen-time.js';
 import { ReferenceTree } from './support/reference-tree.js';
 import {
   createRecord,
@@ -353,10 +354,8 @@ async function assertLookupBesideRefusals(
   refusedCount: number,
   maxCpuMs: number,
 ): Promise<void> {
-  context.mock.timers.enable({ apis: ['setTimeout'] });
   const fleet = new FakeFleet(1);
-  const reading = new AdjustableClock().readClock();
-  const client = await fleet.openClient({ clock: () => reading });
+  const client = await fleet.openClient({ clock: freezeTime(context) });
   context.after(() => client.close());
   const { version } = await client.lookupCompanies(['shop.example']);
   const servedQuery = fleet.listRequests('/v1/lookup')[0]?.parameters.get('q');

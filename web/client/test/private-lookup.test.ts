@@ -21,6 +21,7 @@ import {
   FakeFleet,
   type FakeRequest,
 } from './support/fake-fleet.js';
+import { freezeTime } from './support/frozen-time.js';
 import { ReferenceTree } from './support/reference-tree.js';
 import { createRecord, createVersion } from './support/test-network.js';
 
@@ -116,23 +117,6 @@ describe('a private client', { concurrency: true }, () => {
     );
   });
 
-  it('reads its gateways once, also across restarts', async (context) => {
-    const fleet = new PrivateFleet([{}, {}]);
-    const options = {
-      store: new MemoryStateStore(),
-      parameters: { coldWidth: 1, raceWidth: 1, minHedgeMillis: 2000 },
-    };
-    const first = await fleet.openPrivateClient(context, options);
-    await first.lookupCompanies(['shop.example']);
-    await first.close();
-    fleet.requests.length = 0;
-
-    await (await fleet.openPrivateClient(context, options)).lookupCompanies(['shop.example']);
-
-    const paths = fleet.requests.map(({ path }) => path).filter((path) => path !== '/v1/time');
-    assert.match(paths[0] ?? '', /^\/v1\/relay\//);
-  });
-
   for (const isCurrent of [true, false]) {
     it(`reads the directory only if the configured keys fail, which they ${isCurrent ? 'do not' : 'do'}`, async (context) => {
       const fleet = new PrivateFleet([{}, {}]);
@@ -164,48 +148,6 @@ describe('a private client', { concurrency: true }, () => {
       assert.deepEqual(fleet.gatewayRequests, []);
     });
   }
-
-  it('names a forging gateway, and never asks it again', async (context) => {
-    const fleet = new PrivateFleet([{}, {}, {}, {}]);
-    const parameters = { coldWidth: 1, raceWidth: 1, minHedgeMillis: 2000 };
-    const client = await fleet.openPrivateClient(context, { parameters });
-    const forged = createVersion({ data: new ReferenceTree([], 2) });
-    let forgerId: string | undefined;
-    fleet.interceptGateway = (request) => {
-      forgerId ??= request.nodeId;
-      if (request.nodeId !== forgerId) return undefined;
-      const query = new Query(createCompanyRanges('shop.example', 20));
-      const answer = forged.createAnswer(query).subarray(3 + forged.note.length);
-      return createResponse(fleet.current.wrapProof(answer));
-    };
-
-    assert.equal((await client.lookupCompanies(['shop.example'])).companies[0]?.score, SCORE);
-    fleet.gatewayRequests.length = 0;
-    await client.lookupCompanies(['shop.example']);
-
-    assert.deepEqual(
-      [fleet.failures[0]?.nodeId, fleet.failures[0]?.reason],
-      [forgerId, 'bad_proof'],
-    );
-    assert.ok(fleet.gatewayRequests.every(({ nodeId }) => nodeId !== forgerId));
-  });
-
-  it('retries and then leaves a gateway that is below the floor', async (context) => {
-    const fleet = new PrivateFleet();
-    const client = await fleet.openPrivateClient(context, { parameters: { minHedgeMillis: 2000 } });
-    await client.lookupCompanies(['shop.example']);
-    const old = createVersion({ version: 99 }).createAnswer(
-      new Query(createCompanyRanges('shop.example', 20)),
-    );
-    let oldCount = 2;
-    fleet.interceptGateway = () => (oldCount-- > 0 ? createResponse(old) : undefined);
-
-    assert.equal((await client.lookupCompanies(['shop.example'])).version, 100n);
-    assert.deepEqual(
-      fleet.failures.map(({ reason }) => reason),
-      ['behind'],
-    );
-  });
 
   it('refuses an expired answer', async (context) => {
     const fleet = new PrivateFleet();
@@ -239,6 +181,75 @@ describe('a private client', { concurrency: true }, () => {
       await assert.rejects(client.lookupCompanies(['shop.example']), LookupError);
     });
   }
+});
+
+// On a busy machine, a running clock would add hedges and the origin's attempt to those that these tests expect.
+describe('a private client with frozen time', () => {
+  it('reads its gateways once, also across restarts', async (context) => {
+    const fleet = new PrivateFleet([{}, {}]);
+    const options = {
+      clock: freezeTime(context),
+      store: new MemoryStateStore(),
+      parameters: { coldWidth: 1, raceWidth: 1, minHedgeMillis: 2000 },
+    };
+    const first = await fleet.openPrivateClient(context, options);
+    await first.lookupCompanies(['shop.example']);
+    await first.close();
+    fleet.requests.length = 0;
+
+    await (await fleet.openPrivateClient(context, options)).lookupCompanies(['shop.example']);
+
+    const paths = fleet.requests.map(({ path }) => path).filter((path) => path !== '/v1/time');
+    assert.match(paths[0] ?? '', /^\/v1\/relay\//);
+  });
+
+  it('names a forging gateway, and never asks it again', async (context) => {
+    const fleet = new PrivateFleet([{}, {}, {}, {}]);
+    const parameters = { coldWidth: 1, raceWidth: 1, minHedgeMillis: 2000 };
+    const client = await fleet.openPrivateClient(context, {
+      clock: freezeTime(context),
+      parameters,
+    });
+    const forged = createVersion({ data: new ReferenceTree([], 2) });
+    let forgerId: string | undefined;
+    fleet.interceptGateway = (request) => {
+      forgerId ??= request.nodeId;
+      if (request.nodeId !== forgerId) return undefined;
+      const query = new Query(createCompanyRanges('shop.example', 20));
+      const answer = forged.createAnswer(query).subarray(3 + forged.note.length);
+      return createResponse(fleet.current.wrapProof(answer));
+    };
+
+    assert.equal((await client.lookupCompanies(['shop.example'])).companies[0]?.score, SCORE);
+    fleet.gatewayRequests.length = 0;
+    await client.lookupCompanies(['shop.example']);
+
+    assert.deepEqual(
+      [fleet.failures[0]?.nodeId, fleet.failures[0]?.reason],
+      [forgerId, 'bad_proof'],
+    );
+    assert.ok(fleet.gatewayRequests.every(({ nodeId }) => nodeId !== forgerId));
+  });
+
+  it('retries and then leaves a gateway that is below the floor', async (context) => {
+    const fleet = new PrivateFleet();
+    const client = await fleet.openPrivateClient(context, {
+      clock: freezeTime(context),
+      parameters: { minHedgeMillis: 2000 },
+    });
+    await client.lookupCompanies(['shop.example']);
+    const old = createVersion({ version: 99 }).createAnswer(
+      new Query(createCompanyRanges('shop.example', 20)),
+    );
+    let oldCount = 2;
+    fleet.interceptGateway = () => (oldCount-- > 0 ? createResponse(old) : undefined);
+
+    assert.equal((await client.lookupCompanies(['shop.example'])).version, 100n);
+    assert.deepEqual(
+      fleet.failures.map(({ reason }) => reason),
+      ['behind'],
+    );
+  });
 });
 
 describe('the formats of private lookups', () => {
