@@ -56,10 +56,28 @@ The full fleet had 0.19% at the shields, but also less load and other hosts, so 
 
 **Clients behind one saturated link do not recover.** When a load host's tunnel queued packets, its clients hedged, opened connections to other regions and timed out, which sent more packets. Such a host had up to 43,000 sockets
 instead of 7,000, and round trips of seconds. Five were in that state for the whole run without waiting for the hypervisor, and two more entered it and stayed. The breaker opens only on refusals, and silence looks like a lost region.
-The shared link is the test's, but a congested access network has the same effect. This is open, and not reproduced in the simulator.
+The shared link is the test's, but a congested access network has the same effect. This is open. `SharedLinkTest` reproduces it in the simulator, as an expected failure.
+
+There, 400 browsers share a downlink with a tail-drop queue of 1 s, and it has a quarter of its rate for 3 s. The model has retransmissions, but no congestion window. The test uses 70% of the link, because at 75%
+a smaller population collapsed even without a slowdown. A link at 50% stayed saturated too, and one at 30% recovered. Two rules sustain the collapse. A round starts its retries after at most 1 s, also when every answer takes longer.
+And the queue looks like distance, so a client probes the other regions. These changes were tried at 75%, with one seed, 40 s after the slowdown. "Slow" is the 30 s after an answer that took over 500 ms:
+
+| Change | Failed | p50, ms | Attempts per lookup | Handshakes per lookup |
+|---|---|---|---|---|
+| None | 15% | 5,770 | 11.0 | 3.3 |
+| `budget_tokens` 8 | 13% | 5,185 | 10.1 | 2.9 |
+| A slow answer counts as an overload | 17% | 5,473 | 10.3 | 3.1 |
+| A: while slow, no probes | 12% | 5,124 | 9.3 | 3.0 |
+| B: while slow, no retry beside a pending attempt | 7% | 4,149 | 4.5 | 3.5 |
+| C: after a slow answer, rounds of twice its time, and a cold width of 1 | 9% | 5,032 | 5.5 | 3.6 |
+| A and B | 0 | 268 | 1.2 | 0.5 |
+| **A, B and C** | 0 | 44 | 1.1 | 0.25 |
+
+None is in the product. Their cost in a failover was not measured, and B lets one slow answer turn off the hedges.
 
 **A shield's work is probably handshakes;** it was not profiled. It answered 0.19% of the lookups, yet its process used 1.5 cores, and its host was 73% busy. New clients are 2% of the lookups, and each connects for its time proof and its key-epoch check.
 With two shields lost, and in the loss phase directly after their return, the hosts were about 90% busy, and 44% of the slowest 1% at 1% loss waited for a time proof.
+The simulator does not reproduce the 3.7 s. With two regions lost at peak, its p99 is 766 ms if the shields were 20% busy, and 902 ms if they were 75% busy, and no lookup fails (one seed). So busy shields may not be the whole cause.
 
 **Eight mirrors on a host are not eight small machines here.** A one-core machine gave a third of its core to the tunnel and was 83% busy, with a p99 of 381 ms against about 190. A volunteer has no tunnel, so the full fleet got a spare core per host.
 

@@ -11,6 +11,7 @@ import java.util.function.Consumer;
 final class SimulatedConnection {
     private static final int SMALL_RESPONSE_BYTES = 1000;
     private static final int HANDSHAKE_BYTES = 5300;
+    private static final int SYN_ACK_BYTES = 60;
     private static final Failure UNREACHABLE = Failure.of(Kind.UNREACHABLE);
     private static final Failure BUSY = new Failure(Kind.BUSY, 1000);
 
@@ -79,7 +80,9 @@ final class SimulatedConnection {
         roundTripMillis = fleet.getRoundTripMillis(regionIndex, node.regionIndex);
         fleet.connectCount++;
         fleet.reachedConnectCount += node.isOrigin || node.behavior == Behavior.SILENT ? 0 : 1;
-        time.scheduleAction(fleet.link.drawConnectMillis(roundTripMillis, fleet.random), this::startTls);
+        time.scheduleAction(
+                fleet.link.drawConnectMillis(roundTripMillis, fleet.random),
+                routeThroughSharedLink(SYN_ACK_BYTES, this::startTls));
     }
 
     boolean isClosed() {
@@ -129,7 +132,7 @@ final class SimulatedConnection {
         List.copyOf(requests).forEach(request -> request.reportProgress(request.onConnected));
         boolean isAdmitted = node.tryAdmitHandshake();
         double queueMillis = node.enqueueWork(isAdmitted ? node.costs.handshakeMillis() : node.costs.refusalMillis());
-        time.scheduleAction(queueMillis + fleet.link.drawTlsMillis(roundTripMillis, fleet.random), () -> {
+        Runnable onArrival = () -> {
             if (!isAdmitted) {
                 failRequests();
             } else if (state == State.CONNECTING) {
@@ -138,7 +141,10 @@ final class SimulatedConnection {
                 state = State.OPEN;
                 requests.stream().filter(request -> !request.isDone).forEach(this::transmitRequest);
             }
-        });
+        };
+        time.scheduleAction(
+                queueMillis + fleet.link.drawTlsMillis(roundTripMillis, fleet.random),
+                isAdmitted ? routeThroughSharedLink(HANDSHAKE_BYTES, onArrival) : onArrival);
     }
 
     private void failRequests() {
@@ -190,7 +196,7 @@ final class SimulatedConnection {
                 serviceMillis,
                 usesDownlink
                         ? () -> fleet.downlink.startTransfer(request, onArrival)
-                        : () -> transferBytes(byteCount, onArrival));
+                        : () -> transferBytes(byteCount, routeThroughSharedLink(byteCount, onArrival)));
     }
 
     private Failure selectFailure(Route route) {
@@ -205,6 +211,13 @@ final class SimulatedConnection {
             case BEHIND -> route == Route.TIME ? null : Failure.of(Kind.BEHIND);
             default -> null;
         };
+    }
+
+    /** Only closing the connection stops a message, because the response to an aborted request is already in its socket. */
+    private Runnable routeThroughSharedLink(int byteCount, Runnable onArrival) {
+        return fleet.sharedLink == null
+                ? onArrival
+                : () -> fleet.sharedLink.sendMessage(byteCount, this::isClosed, onArrival);
     }
 
     private void transferBytes(int byteCount, Runnable onArrival) {

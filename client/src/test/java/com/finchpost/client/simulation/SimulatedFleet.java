@@ -83,6 +83,9 @@ final class SimulatedFleet {
     /** The link of the only device, or null for unlimited bandwidth. */
     SimulatedDownlink downlink;
 
+    /** The bottleneck of all devices, or null for unlimited bandwidth. */
+    SimulatedSharedLink sharedLink;
+
     /** The time of the last root, if the origin has stopped signing. */
     double lastSignedMillis = Double.POSITIVE_INFINITY;
 
