@@ -86,6 +86,7 @@ that time; [docs/performance.md](../docs/performance.md) has the current ones. [
 - [The archive](archive.md)
 - [Restoring from the archive](restore-from-archive.md)
 - [Undoing a bulk mistake](revert.md)
+- [The PostgreSQL connector](postgres-connector.md)
 
 ## Measuring and testing
 

@@ -1,0 +1,34 @@
+# The PostgreSQL connector
+
+**Problem.** A team needed 57 dense lines of outbox and retry logic to keep a database in step, and had to pause every worker to reconcile.
+
+## Choices
+
+| Question | Chosen | Rejected, without building it |
+|---|---|---|
+| Library | The JDBC driver's replication API, with a decoder for pgoutput's keys: one jar, which only `sync` loads | Debezium's engine brings Kafka Connect, and its events would still need everything below |
+| Values | Events supply keys; rows are read in a snapshot | Values from events lack unchanged TOASTed columns and the company's host name, and a replay sends old values |
+| A score with its reviews | The snapshot comes first, then a marker message in the WAL. A round takes every transaction before the marker that the snapshot contains | Reading rows when their event arrives gives a score that counts reviews whose events have not arrived |
+| Repeats | Each round compares with the origin (`record-states`), so a replay sends nothing | Ids derived from WAL positions need the same batches after a restart, and expire after a day |
+| Republishing | A table holds the version of each delete that the connector made. A put is allowed if that is still the record's last edit, and carries `if_unchanged_since` | Disabling the guard for a change of status would undo a moderator's takedown |
+| A killed connector's request | An outbox in the database, which the next connector sends first | Without it, a put can apply after the successor has found the review unpublished and absent |
+| Gaps: first start, lost slot, `TRUNCATE`, backlog, restore | One mechanism: a new slot, and `diff`'s comparison in its exported snapshot | Reconciling beside the stream would avoid the delay, but needs a way from a record's key back to its row |
+| Threshold | Per database transaction; the removals and their company's score wait in a table | Per round, ordinary moderation would exceed it after any outage |
+
+A commit reaches the stream before other sessions see it, for as long as a synchronous standby takes. So a round checks each transaction's id
+against its snapshot, and confirms no position past one that is not visible yet.
+
+## Measurements
+
+`scripts/bench-postgres`: PostgreSQL 15 with fsync, three origin nodes, the connector and pgbench on one machine; 50,000 reviews of 10,000 companies at the start.
+A transaction changes one review and its score. An edit is an acknowledged put or delete; several changes of one record in a round are one edit.
+The latency runs from the commit time in the WAL to the end of its round, and comes from the connector's histogram.
+
+RESULTS
+
+## Limits
+
+- Changes wait during a reconciliation, which sorts all rows and exports the network twice. It was run with at most 170,000 records.
+- Partitioned tables are refused: PostgreSQL publishes no event for a detached or truncated partition.
+- Two spellings of one host are reported only if one round or a reconciliation reads both. Otherwise the later change wins.
+- After a restore from mirrors, the origin's removal index is incomplete, and `record-states` is back to 47 reads per new review.
