@@ -24,11 +24,22 @@ against its snapshot, and confirms no position past one that is not visible yet.
 A transaction changes one review and its score. An edit is an acknowledged put or delete; several changes of one record in a round are one edit.
 The latency runs from the commit time in the WAL to the end of its round, and comes from the connector's histogram.
 
-RESULTS
+**The target, 3,000 edits/s with a p99 of 3 s, is not shown.** All runs were on 18 cores of a busy machine, and lasted 30 to 45 s. None left a difference.
+
+| Code | Load average | Transactions/s | Edits/s | p99 |
+|---|---|---|---|---|
+| First version | 26 | 3,000 | 2,499 | over 10 s |
+| `record-states` from leaves and the removal index, in parallel; the outbox stored uncompressed by PostgreSQL | 13 | 1,700 | 2,968 | at most 2 s |
+| The same | not recorded | 3,000 | 4,387 | 5 to 10 s |
+| The same, beside the test suites | 205; 169 | 1,900 | 2,910; 3,364 | 5 to 10 s |
+
+In the first version, 9 of 25 stack samples waited for `record-states`, which made up to 47 reads per new review. At 3,000 transactions/s, 13 of 25 now wait for the
+write. A round's steps are serial, so the next thing to try is reading one round's rows while the previous round is being written.
+The first reconciliation, of 60,000 records, took 15 to 28 s, and the connector's resident memory was 566 to 835 MiB.
 
 ## Limits
 
-- Changes wait during a reconciliation, which sorts all rows and exports the network twice. It was run with at most 170,000 records.
+- Changes wait during a reconciliation, which sorts all rows and exports the network twice. It was run with under 200,000 records.
 - Partitioned tables are refused: PostgreSQL publishes no event for a detached or truncated partition.
 - Two spellings of one host are reported only if one round or a reconciliation reads both. Otherwise the later change wins.
 - After a restore from mirrors, the origin's removal index is incomplete, and `record-states` is back to 47 reads per new review.
