@@ -28,8 +28,8 @@ final class FleetOptions {
     /** A small mirror's uplink carries 2.3 times its share of 134 lookups/s. */
     private static final double UPLINK_MBIT_PER_LOOKUP = MIRROR_UPLINK_MBPS / (2.3 * 134);
 
-    /** A browser keeps every socket, so more clients could need over 20,000 descriptors. */
-    private static final int MAX_DEFAULT_CLIENT_COUNT = 2_000;
+    /** A browser keeps every socket, about ten after a failover, and the generator may have 20,000 descriptors. */
+    private static final int MAX_DEFAULT_CLIENT_COUNT = 1_200;
 
     enum Preset {
         SCALED,
@@ -97,7 +97,7 @@ final class FleetOptions {
     @Option(names = "--rate", description = "Lookups per second." + SCALED_DEFAULT)
     private @Nullable Double rate;
 
-    @Option(names = "--clients", description = "The most simulated clients. Default: twice the rate, up to 2,000.")
+    @Option(names = "--clients", description = "The most simulated clients. Default: twice the rate, up to 1,200.")
     private @Nullable Integer clientCount;
 
     @Option(
