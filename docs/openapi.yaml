@@ -370,35 +370,6 @@ paths:
           content: {application/json: {schema: {$ref: '#/components/schemas/KeyList'}}}
         4XX: {$ref: '#/components/responses/Refused'}
         5XX: {$ref: '#/components/responses/Unavailable'}
-  /v1/admin/record-states:
-    post:
-      operationId: getRecordStates
-      tags: [origin]
-      summary: What a write with if_unchanged_since needs to know of each key
-      security: [token: [moderator]]
-      requestBody:
-        required: true
-        content: {application/json: {schema: {$ref: '#/components/schemas/KeyList'}}}
-      responses:
-        '200':
-          description: One state per key, in the request's order
-          content:
-            application/json:
-              schema:
-                type: object
-                required: [version, key_epoch, states]
-                properties:
-                  version: {$ref: '#/components/schemas/Count'}
-                  key_epoch: {$ref: '#/components/schemas/Count'}
-                  states:
-                    type: array
-                    items:
-                      type: object
-                      properties:
-                        value_digest: {type: string, description: "The stored value's hash in the tree (protocol.md), in hexadecimal"}
-                        takedown_version: {type: integer, description: "Only if a put would undo a takedown: the last version that deleted it, or 0"}
-        4XX: {$ref: '#/components/responses/Refused'}
-        5XX: {$ref: '#/components/responses/Unavailable'}
   /v1/admin/new-reviews:
     post:
       operationId: selectNewReviews

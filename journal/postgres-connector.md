@@ -43,3 +43,16 @@ The first reconciliation, of 60,000 records, took 15 to 28 s, and the connector'
 - Partitioned tables are refused: PostgreSQL publishes no event for a detached or truncated partition.
 - Two spellings of one host are reported only if one round or a reconciliation reads both. Otherwise the later change wins.
 - After a restore from mirrors, the origin's removal index is incomplete, and `record-states` is back to 47 reads per new review.
+
+## Withdrawn
+
+The connector is not in the product. A review by reading, after the measurements above, found ways in which it deletes reviews and undoes takedowns. None has been reproduced or fixed.
+`experiments/postgres-connector/connector.patch` has its code, tests and guide.
+
+| Finding | Where | Suggested fix |
+|---|---|---|
+| After a rewriting `ALTER TABLE` or a `TRUNCATE`, a snapshot that precedes the table lock sees an empty table. The round then deletes every changed review, past the threshold | `Connector`, `SourceReader` | `LOCK TABLE … IN ACCESS SHARE MODE` before the snapshot |
+| Takedowns are checked only at a review's new address, so a change of its domain, company or `created_at` republishes it | `ChangeWriter` | Check the old address too |
+| A later small update of a row whose removal is held deletes its record without confirmation, and a company's update sends the held score | `Connector`, `ChangeWriter` | Consult the existing `held` rows |
+| `unpublished` survives a restore of the origin, so a later takedown can be undone. A takedown in the same version as the connector's delete is missed too | `ChangeWriter` | Clear that table on a restore |
+| Deleting a company that duplicates another with `www.` deletes the other's score. The test hides this with an extra update | `SourceReader` | |

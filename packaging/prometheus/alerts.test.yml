@@ -363,24 +363,3 @@ tests:
       - expr: count(ALERTS{alertstate="firing", alertname="FinchpostShieldNotSigning"})
         eval_time: 12m
         exp_samples: [{value: 1}]
-
-  - name: a connector fires when it lags, is down or has unsent rows, and its standby never
-    interval: 1m
-    input_series:
-      - {series: 'finchpost_sync_lag_seconds{instance="active"}', values: 1x5 60+60x3 1x4 stale}
-      - {series: 'finchpost_sync_lag_seconds{instance="standby"}', values: 60+60x14 stale}
-      - {series: 'up{job="finchpost-sync"}', values: 1x14 0x5}
-      - {series: 'finchpost_sync_unsent_rows{status="held"}', values: 0x5 200x8 0x5}
-    promql_expr_test:
-      - expr: count(ALERTS{alertstate="firing", alertname=~"FinchpostSync.*"})
-        eval_time: 5m
-        exp_samples: []
-      - expr: count(ALERTS{alertstate="firing", alertname="FinchpostSyncBehind"})
-        eval_time: 8m
-        exp_samples: [{value: 1}]
-      - expr: count by (alertname) (ALERTS{alertstate="firing", alertname=~"FinchpostSync.*"})
-        eval_time: 13m
-        exp_samples: [{labels: '{alertname="FinchpostSyncRowsUnsent"}', value: 1}]
-      - expr: count(ALERTS{alertstate="firing", alertname="FinchpostSyncBehind"})
-        eval_time: 18m
-        exp_samples: [{value: 1}]

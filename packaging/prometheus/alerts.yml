@@ -123,19 +123,6 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: The shield has had no delegation from the origin for 2 minutes, and stops signing after 10.
-      # The minimum, because a standby connector sends nothing.
-      - alert: FinchpostSyncBehind
-        expr: min(finchpost_sync_lag_seconds) > 30 or max(up{job="finchpost-sync"}) == 0
-        for: 1m
-        labels: {severity: critical}
-        annotations:
-          summary: Changes of the database, takedowns included, do not reach the network.
-      - alert: FinchpostSyncRowsUnsent
-        expr: max by (status) (finchpost_sync_unsent_rows) > 0
-        for: 5m
-        labels: {severity: warning}
-        annotations:
-          summary: The connector has rows that it did not send. 'finchpost sync status' lists them.
       # A node past its cap refuses scrapes, so the ratio keeps its last value while the target is down.
       - record: finchpost:monthly_traffic:ratio
         expr: >-

@@ -26,7 +26,6 @@ import com.finchpost.cli.operator.RevertCommand;
 import com.finchpost.cli.operator.ReviewCommand;
 import com.finchpost.cli.rootlog.MonitorCommand;
 import com.finchpost.cli.rootlog.WitnessCommand;
-import com.finchpost.cli.sync.SyncCommand;
 import com.finchpost.cli.terminal.PrintingCommand;
 import com.finchpost.cli.terminal.TerminalText;
 import com.finchpost.protocol.Release;
@@ -77,7 +76,6 @@ public final class FinchpostCommand {
             AuditCommand.class,
             ExportCommand.class,
             DiffCommand.class,
-            SyncCommand.class,
             RevertCommand.class);
 
     private FinchpostCommand() {}

@@ -21,7 +21,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Merges a sorted dump with an export, one key at a time. Not thread-safe. */
-public final class RecordComparison {
+final class RecordComparison {
     private final Iterator<ImportRecord> dump;
     private final Iterator<RecordApi.ExportedRecord> export;
     private final Consumer<String> nameListener;
@@ -30,7 +30,7 @@ public final class RecordComparison {
     private @Nullable CompanyId company;
 
     /** One key whose values differ. A null value is an absent record. */
-    public record Difference(
+    record Difference(
             CompanyId company,
             String key,
             @Nullable String storedValue,
@@ -70,7 +70,7 @@ public final class RecordComparison {
     private record StoredRecord(CompanyId company, RecordKey key, String value) {}
 
     /** @param nameListener gets the dump's name of each company that the export has only by hash */
-    public RecordComparison(
+    RecordComparison(
             Iterator<ImportRecord> dump, Iterator<RecordApi.ExportedRecord> export, Consumer<String> nameListener) {
         this.dump = dump;
         this.export = export;
@@ -79,12 +79,13 @@ public final class RecordComparison {
         advanceExport();
     }
 
-    public boolean hasNext() {
+    boolean hasNext() {
         return nextDumped != null || nextStored != null;
     }
 
     /** Consumes the lowest key of either side, and returns null if both have the same value for it. */
-    public @Nullable Difference compareNext() {
+    @Nullable
+    Difference compareNext() {
         RecordKey key =
                 nextDumped == null || (nextStored != null && nextStored.key().compareTo(nextDumped.key()) < 0)
                         ? requireNonNull(nextStored).key()

@@ -13,7 +13,7 @@ import picocli.CommandLine.Option;
 
 /** The confirmation of a large takedown. */
 public final class TakedownOptions {
-    public static final int MAX_UNCONFIRMED_RECORD_COUNT = 100;
+    private static final int MAX_UNCONFIRMED_RECORD_COUNT = 100;
 
     /** Names the device to ask on. Tests that run commands in their own process set it, so that none waits for input. */
     public static final String TERMINAL_PROPERTY = "finchpost.terminal";

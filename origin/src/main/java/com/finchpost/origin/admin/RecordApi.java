@@ -3,9 +3,7 @@ package com.finchpost.origin.admin;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNullElse;
 
-import com.finchpost.protocol.codec.Bytes;
 import com.finchpost.protocol.company.CompanyId;
-import com.finchpost.protocol.tree.TreeHashes;
 import com.finchpost.store.bulk.ReviewOrder;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -17,7 +15,6 @@ public final class RecordApi {
     static final String REDIRECTS_PATH = "/v1/admin/redirects";
     static final String NAMES_PATH = "/v1/admin/names";
     static final String REMOVED_KEYS_PATH = "/v1/admin/removed-keys";
-    static final String RECORD_STATES_PATH = "/v1/admin/record-states";
     static final String NEW_REVIEWS_PATH = "/v1/admin/new-reviews";
 
     /** Also lists median reviews without an integer id, which the {@code write} of release 0.6.0 would report as conflicts. */
@@ -65,24 +62,6 @@ public final class RecordApi {
         KeyList {
             checkBatchSize(keys);
         }
-    }
-
-    /**
-     * What a writer needs to decide on one record.
-     *
-     * @param valueDigest the {@link #digestValue} of the stored value, or null if the record is absent
-     * @param takedownVersion null unless a put would undo a takedown. The version of the record's last delete, or of its
-     *     company's deletion; 0 if none is recorded
-     */
-    public record RecordState(
-            @Nullable String valueDigest, @Nullable Long takedownVersion) {}
-
-    /** One state per key of the request, all at {@code version}. Every restore raises {@code keyEpoch}. */
-    public record RecordStateList(long version, long keyEpoch, List<RecordState> states) {}
-
-    /** Returns the hash that the tree has for {@code value}, in hexadecimal. */
-    public static String digestValue(Bytes value) {
-        return TreeHashes.hashValue(value).toString();
     }
 
     /** The key at {@code index} of a request is not stored, and {@code stored} is its company's median review. */

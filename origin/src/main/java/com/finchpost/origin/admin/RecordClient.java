@@ -88,12 +88,6 @@ public final class RecordClient implements AutoCloseable {
                 .keys();
     }
 
-    public RecordApi.RecordStateList fetchRecordStates(List<RecordApi.CompanyKey> keys)
-            throws IOException, InterruptedException {
-        return client.queryJson(
-                RecordApi.RECORD_STATES_PATH, new RecordApi.KeyList(keys), RecordApi.RecordStateList.class);
-    }
-
     /** Returns those of {@code keys} that are not stored, each with its company's median review. */
     public List<RecordApi.NewReview> selectNewReviews(List<RecordApi.CompanyKey> keys)
             throws IOException, InterruptedException {

@@ -7,10 +7,7 @@ import com.finchpost.origin.control.Credential;
 import com.finchpost.origin.control.JsonBodies;
 import com.finchpost.origin.index.CompanyRecords;
 import com.finchpost.origin.log.LogEntry;
-import com.finchpost.origin.log.LogFormat;
 import com.finchpost.origin.moderation.AuditTrail;
-import com.finchpost.origin.moderation.EditVersions;
-import com.finchpost.origin.moderation.RemovalIndex;
 import com.finchpost.origin.moderation.RemovedKeys;
 import com.finchpost.origin.state.StateHead;
 import com.finchpost.origin.write.SignedVersionWatch;
@@ -36,7 +33,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Executor;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** What moderators ask about records. A lookup would lag by the root delay; these answers have every acknowledged write. */
@@ -71,11 +67,6 @@ public final class RecordEndpoints {
                 TrafficClass.OPERATIONS,
                 MAX_BODY_BYTES,
                 Handler.ofBlocking(executor, this::selectRemovedKeys));
-        router.post(
-                RecordApi.RECORD_STATES_PATH,
-                TrafficClass.OPERATIONS,
-                MAX_BODY_BYTES,
-                Handler.ofBlocking(executor, this::getRecordStates));
         router.post(
                 RecordApi.NEW_REVIEWS_PATH,
                 TrafficClass.OPERATIONS,
@@ -132,35 +123,6 @@ public final class RecordEndpoints {
                             snapshot, JsonBodies.validateInput(() -> CompanyKeys.parseKey(key.company(), key.key()))))
                     .toList()));
         }
-    }
-
-    private Response getRecordStates(Request request) throws InterruptedException {
-        state.authenticateAfterBarrier(request, Credential.Role.MODERATOR);
-        state.requireLogFormat(LogFormat.EDIT_VERSIONS);
-        List<RecordApi.CompanyKey> keys =
-                JsonBodies.decodeRequest(request, RecordApi.KeyList.class).keys();
-        List<RecordKey> recordKeys = keys.stream()
-                .map(key -> JsonBodies.validateInput(() -> CompanyKeys.parseKey(key.company(), key.key())))
-                .toList();
-        long keyEpoch = state.requireControl().listTrustRoots().getLast().getKeyEpoch();
-        try (StoreSnapshot snapshot = state.openCurrentSnapshot()) {
-            Predicate<RecordKey> mightBeTakenDown = RemovalIndex.createFilter(snapshot);
-            List<RecordApi.RecordState> states = recordKeys.parallelStream()
-                    .map(key -> readRecordState(snapshot, key, mightBeTakenDown))
-                    .toList();
-            return JsonBodies.createResponse(
-                    new RecordApi.RecordStateList(StateHead.read(snapshot).version(), keyEpoch, states));
-        }
-    }
-
-    private static RecordApi.RecordState readRecordState(
-            StoreSnapshot snapshot, RecordKey key, Predicate<RecordKey> mightBeTakenDown) {
-        TrieLeaf leaf = snapshot.findLeaf(TreeId.DATA, key);
-        if (leaf != null) {
-            return new RecordApi.RecordState(leaf.valueHash().toString(), null);
-        }
-        boolean isTakenDown = mightBeTakenDown.test(key) && RemovedKeys.wasRemoved(snapshot, key);
-        return new RecordApi.RecordState(null, isTakenDown ? EditVersions.readVersion(snapshot, key) : null);
     }
 
     private Response selectNewReviews(Request request) throws InterruptedException {

@@ -35,17 +35,9 @@ public final class EditVersions {
 
     /** Returns whether {@code key} was edited, or its company deleted, after {@code version}. */
     public static boolean wasEditedAfter(StoreReader store, RecordKey key, long version) {
-        long editVersion = readVersion(store, key);
-        return editVersion != 0 && editVersion > version;
-    }
-
-    /** Returns the last version that edited {@code key} or deleted its company, or 0. */
-    public static long readVersion(StoreReader store, RecordKey key) {
         return Stream.of(key, new RecordKey(key.partitionHash(), Bytes.EMPTY))
                 .map(edited -> store.getMetadata(encodeKey(edited)))
-                .mapToLong(row -> row == null ? 0 : Longs.fromByteArray(row.array()))
-                .max()
-                .orElseThrow();
+                .anyMatch(row -> row != null && Longs.fromByteArray(row.array()) > version);
     }
 
     private static Bytes encodeKey(RecordKey key) {

@@ -22,7 +22,6 @@ import java.util.NavigableMap;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 
@@ -55,7 +54,7 @@ public final class RemovalIndex {
     public static RemovalIndex open(MerkleStore store) {
         try (StoreSnapshot snapshot = store.openSnapshot()) {
             long version = StateHead.read(snapshot).version();
-            if (!coversVersion(snapshot, version)) {
+            if (!Bytes.wrap(Longs.toByteArray(version)).equals(snapshot.getMetadata(VERSION_KEY))) {
                 indexRows(
                         store,
                         snapshot,
@@ -108,21 +107,6 @@ public final class RemovalIndex {
                                 || AscendingIds.listForms(key.sortKey().toUtf8()).stream()
                                         .anyMatch(form ->
                                                 isUnindexed(new RecordKey(key.partitionHash(), Bytes.ofUtf8(form))))));
-    }
-
-    /** Returns a thread-safe {@link #mightBeTakenDown} for any key of {@code snapshot}. With digests, it rules out none. */
-    public static Predicate<RecordKey> createFilter(StoreSnapshot snapshot) {
-        boolean isComplete = coversVersion(snapshot, StateHead.read(snapshot).version())
-                && snapshot.scanMetadata(
-                                Bytes.wrap(RemovedKeys.DIGEST_PREFIX), Bytes.wrap(RemovedKeys.DIGEST_PREFIX), 1)
-                        .isEmpty();
-        return key -> !isComplete
-                || snapshot.getMetadata(encodeRowKey(key)) != null
-                || snapshot.getMetadata(encodeRowKey(toCompanyKey(key))) != null;
-    }
-
-    private static boolean coversVersion(StoreSnapshot snapshot, long version) {
-        return Bytes.wrap(Longs.toByteArray(version)).equals(snapshot.getMetadata(VERSION_KEY));
     }
 
     private boolean isUnindexed(RecordKey key) {

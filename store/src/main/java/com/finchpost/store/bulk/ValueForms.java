@@ -109,16 +109,6 @@ public final class ValueForms {
         }
     }
 
-    /** Throws {@link IllegalArgumentException} unless a review can have each of {@code names}. */
-    public static void checkReviewMemberNames(Iterable<String> names) {
-        names.forEach(name -> requireMemberType(name, REVIEW_MEMBERS));
-    }
-
-    /** Throws {@link IllegalArgumentException} unless a score can have each of {@code names}. */
-    public static void checkScoreMemberNames(Iterable<String> names) {
-        names.forEach(name -> requireMemberType(name, SCORE_MEMBERS));
-    }
-
     /** Returns the members of a score: a rating alone is one member, and other text has none. */
     public static ObjectNode readScoreMembers(@Nullable String score) {
         ObjectNode members = Json.MAPPER.createObjectNode();
@@ -144,19 +134,14 @@ public final class ValueForms {
         checkArgument(parseObject(value, SCORE_MEMBERS).hasNonNull(RATING), "it has no rating");
     }
 
-    private static MemberType requireMemberType(String name, Map<String, MemberType> members) {
-        MemberType type = members.get(name);
-        checkArgument(type != null, "unknown member '%s'; expected one of %s", name, members.keySet());
-        return type;
-    }
-
     private static JsonNode parseObject(String value, Map<String, MemberType> members) {
         // Jackson would skip a byte order mark, which the extension's parser does not.
         checkArgument(
                 value.strip().startsWith("{"), "expected one JSON object, with no array, quotes or fence around it");
         JsonNode object = Json.decode(value.getBytes(UTF_8), JsonNode.class);
         object.forEachEntry((name, member) -> {
-            MemberType type = requireMemberType(name, members);
+            MemberType type = members.get(name);
+            checkArgument(type != null, "unknown member '%s'; expected one of %s", name, members.keySet());
             if (!member.isNull() && !type.matcher().test(member)) {
                 throw new IllegalArgumentException("%s is %s; expected %s"
                         .formatted(

@@ -8,7 +8,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import com.finchpost.cli.api.OpenApiDocument.Endpoint;
-import com.finchpost.cli.sync.SyncMetrics;
 import com.finchpost.files.JsonFiles;
 import com.finchpost.harness.cluster.ClusterNode;
 import com.finchpost.harness.cluster.ClusterSpec;
@@ -18,8 +17,6 @@ import com.finchpost.harness.data.Dataset;
 import com.finchpost.mirror.MirrorConfig;
 import com.finchpost.origin.admin.AdminApi;
 import com.finchpost.origin.admin.AdminClient;
-import com.finchpost.origin.admin.RecordApi;
-import com.finchpost.origin.admin.RecordClient;
 import com.finchpost.origin.archive.Archiver;
 import com.finchpost.origin.control.Credential;
 import com.finchpost.origin.control.OperatorCommand;
@@ -170,9 +167,7 @@ class HttpApiContractTest {
                 .collect(toSet());
 
         await().atMost(TIMEOUT).untilAsserted(() -> {
-            String metrics = fetchText("origin-0", "/metrics")
-                    + fetchText("mirror-0", "/metrics")
-                    + new SyncMetrics().renderText();
+            String metrics = fetchText("origin-0", "/metrics") + fetchText("mirror-0", "/metrics");
             assertThat(selectors)
                     .isNotEmpty()
                     .allMatch(selector ->
@@ -271,14 +266,6 @@ class HttpApiContractTest {
         runSuccessfully("diff", config, Files.writeString(directory.resolve("dump.jsonl"), """
                 {"company": "c.example", "key": "review/1", "value": "text"}
                 """));
-        try (RecordClient client = new RecordClient(cluster.getAdminConfig())) {
-            assertThat(client.fetchRecordStates(List.of(
-                                    new RecordApi.CompanyKey("a.example", "score"),
-                                    new RecordApi.CompanyKey("a.example", "review/1")))
-                            .states())
-                    .map(state -> state.takedownVersion() != null)
-                    .containsExactly(false, true);
-        }
         runSuccessfully("audit", config, "a.example");
         runSuccessfully("admin", "shards", "split", config, "16");
         runSuccessfully("admin", "shards", "cancel-split", config);
