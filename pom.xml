@@ -3,7 +3,7 @@
   <modelVersion>4.0.0</modelVersion>
   <groupId>com.finchpost</groupId>
   <artifactId>finchpost</artifactId>
-  <version>0.6.0</version>
+  <version>0.7.0</version>
   <packaging>pom</packaging>
   <description>Verified company-review lookups through untrusted mirrors.</description>
 

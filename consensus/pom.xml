@@ -4,7 +4,7 @@
   <parent>
     <groupId>com.finchpost</groupId>
     <artifactId>finchpost</artifactId>
-    <version>0.6.0</version>
+    <version>0.7.0</version>
   </parent>
   <artifactId>finchpost-consensus</artifactId>
   <description>Replicated log on Apache Ratis, with durability guards.</description>

@@ -11,7 +11,7 @@ that time; [docs/performance.md](../docs/performance.md) has the current ones. [
 - [A region prior from the time zone](region-prior.md)
 - [Private lookups](private-lookups.md)
 - [The simulator runs the real scheduler, against a finite origin](simulated-scheduler.md)
-- [One health table per client](health-table.md), and its [failover and backoff](client-failover.md)
+- [One health table per client](health-table.md), and its [failover and backoff](client-failover.md), and [retry timeout](retry-timeout.md)
 - [One client policy](client-policy.md)
 - [The tail of the lookup, and a revision of the policy](policy-revision.md)
 - [The lookup's tail latency](tail-latency.md)
@@ -39,6 +39,7 @@ that time; [docs/performance.md](../docs/performance.md) has the current ones. [
 - [Partial mirrors: cache and forwarding](partial-mirrors.md)
 - [CPU per lookup](mirror-cpu.md)
 - [A shield on several cores](shield-capacity.md)
+- [What a connection costs a shield](shield-connections.md)
 - [Bytes per lookup](lookup-bytes.md)
 - [A deadlock of virtual threads](virtual-threads.md)
 - [Hostile input](hostile-input.md)
@@ -51,6 +52,7 @@ that time; [docs/performance.md](../docs/performance.md) has the current ones. [
 - [Repair](repair.md)
 - [Bulk transfers on long, lossy links](bulk-transfers.md)
 - [The directory: liveness and shard assignment](directory.md)
+- [Sign-up, and weights that grow with uptime](sign-up.md)
 - [Shard splits](shard-splits.md)
 - [Ten times the records](large-trees.md)
 - [Cached sections at 3,000 edits/s](deferred-updates.md)
@@ -87,6 +89,7 @@ that time; [docs/performance.md](../docs/performance.md) has the current ones. [
 - [Restoring from the archive](restore-from-archive.md)
 - [Undoing a bulk mistake](revert.md)
 - [The PostgreSQL connector](postgres-connector.md)
+- [A mirror on a home connection](home-connection.md)
 
 ## Measuring and testing
 
@@ -98,6 +101,7 @@ that time; [docs/performance.md](../docs/performance.md) has the current ones. [
 - [Running the fleet on separate machines](fleet.md)
 - [One script for fleet runs](fleet-script.md)
 - [The full fleet, and where its time goes](full-fleet.md)
+- [A small mirror at its peak](mirror-at-peak.md)
 - [The history checker](history-checker.md)
 - [Upgrades and first use](operations.md)
 - [What the fixes of 0.6.0 cost on the write and lookup paths](fix-costs.md)
@@ -110,3 +114,4 @@ that time; [docs/performance.md](../docs/performance.md) has the current ones. [
 - [An independent check of pipelined replication](check-pipelined-replication.md)
 - [An independent check of the review indexes and the changes for growth](check-filters-and-growth.md)
 - [An independent check of staging, unlogged seeding, aliases and edit versions](check-staging-seeding-and-aliases.md)
+- [The fault schedules, mutants and upgrade for release 0.7.0](check-for-0.7.0.md)

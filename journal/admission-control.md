@@ -406,3 +406,82 @@ The mean goodput rose from 0.28 to 0.51, against a higher capacity, but the runs
 
 What stands in the way is the kernel's cost of a refused connection, times the clients' connection attempts. The compiler is the likely cause of the spread: an overload runs new code paths, and on a thirteenth of a
 processor their compilation outlasts a stage. Not accepting at all would be free, but it also locks out operators, and clients take silence for a failure and ask the origin. It was not built.
+
+## The queues, memory charges and timeouts, at `7a349fac`
+
+| Class | Requests | Longest wait; in a standing queue |
+|---|---|---|
+| `client`, `time` | Lookups; time proofs | 500; 100 ms |
+| `forwarded`, `refresh` | Bucket proofs for other mirrors' lookups; their refresh batches | 500; 100 ms |
+| `operations`, `write` | Health, metrics, status, administration; transactions | 10; 2 s |
+| `sync`, `repair` | What keeps mirrors fresh; bulk catch-up | 10; 2 s |
+| Handshakes | On a mirror | 500; 100 ms |
+| | From a known address, or on an origin node | 4; 0.8 s |
+
+- A **client** is an IPv4 address or an IPv6 /64, of which the node keeps only a keyed hash. A queue tracks at most 16,384 clients and connections, and forgets them
+  when the overload ends.
+- An address is **known** once the node has connected to it, or it has sent a request of a class other than `client` and `time` since the node's start. That covers
+  peers, writers, scrapers and the origin's audits, which therefore compete with no browser, also before TLS.
+- A **first handshake** counts as known if its list of cipher suites is rare: each list gets 8 such handshakes, and then one per 2 s. A browser's list is common, but that of
+  Prometheus or `curl` is not. Lookup clients, nodes and operators' commands each offer their own.
+- A **shared address** has requests waiting on several connections, as behind a carrier's NAT. Such addresses together get a fifth of the class in addition.
+- A **large response** exceeds its estimate by more than 32 KiB or 10 ms of the uplink. It is sent at once when its turn comes, and delays only other large responses.
+  `HEAD` costs as much as `GET`. A response is never refused after its request may have had an effect.
+- Refusals cost resources too, so only a connection's first refused lookup has a text. A client that causes 64 KiB of refusals and protocol replies, or 1,024 refusals on a full loop, without being served in between loses its
+  connections, or behind a reverse proxy its responses. If reading and refusing alone take a loop over 500 ms per cycle, it closes the connections of unknown addresses.
+- Held resources are not queued. One client holds at most 80% of the connections, of a class's concurrent requests and of the memory budget, and
+  several such clients get equal parts. The last 5% of the connections are for known addresses.
+
+Clients share one budget: half of the heap that the lookup cache leaves, which is 110 MiB on a default mirror. Each byte is
+charged to the client that causes it, and one class leaves at least 6% of the budget to the others.
+
+| Charged | When | If the client's share does not cover it |
+|---|---|---|
+| A connection: 8 KiB | On accepting it | Connection closed |
+| Incomplete heads, trailers and frames; pipelined requests; unsent frames and refusals | After each read of at most 64 KiB | Connection closed |
+| A request: 3 KiB, and its decoded header fields | Before its handler runs | 429 |
+| A request body | Before its buffer grows. From two thirds of the budget on, new bodies of over 32 KiB are refused | 429 |
+| Values from the store, five times; a forwarded section, as it arrives and again to verify it; repair's working memory | Before each allocation | 429 |
+| A response | From the handler's end until the socket has accepted it | 429, unless the request may have had an effect |
+
+A charge lasts until the memory is unreachable: a closed connection's until its decoder is removed, and a cancelled request's until its
+handler ends. While a closed connection keeps a client above its share, the client's other connections close when they next send.
+
+A default mirror therefore refuses a query for over 17 MiB of values from one bucket; a page has at most 1.3 MiB.
+Writes have a budget of their own, 1/32 of the heap from 72 to 256 MiB, and need a valid token before their body is read.
+Outside the heap, a connection holds its TLS state, and the kernel at most 32 KiB that it has not sent yet.
+
+| Input | Limit | Result |
+|---|---|---|
+| HTTP/1.1 request line; headers | 16 KiB each | 414; 431 |
+| HTTP/2 header list; streams per connection | 32 KiB; 1,024 | Refused |
+| Request body | Per route | 413, before the body is read if its length is declared |
+| Handshake and first bytes; an HTTP/1.1 request head | The request timeout | Connection closed |
+| Sending a body | The request timeout, plus 1 s per 8 KiB received | 408 |
+| Reading a response | The request timeout, plus 1 s per 8 KiB of it | Connection closed |
+| Idle connection | 10 min; the request timeout above 90% of `max_connections` or 65% of the memory budget | Connection closed |
+| A connection that has carried no lookup, and no request of a node or operator | Above the same thresholds, until a new connection arrives, and at least 1 s | Connection closed, oldest first |
+| Such a connection, whose request's query ends with `close=1` | That request | Connection closed |
+
+Timeouts are checked at intervals of half the request timeout. From Linux 6.15 on, all HTTP sockets lower TCP's minimum
+retransmission timeout from 200 to 50 ms. See also the kernel settings.
+
+## The first overload
+
+**The calibration measured latency, not capacity.** Beside the busy loops a lookup takes about 0.5 s, so 96 closed loops gave 134 lookups/s, where an overload served 318. The stage "2x" was therefore no overload. The calibration now uses up to 384 loops.
+One run each, with 8 mirrors, on a busy machine; goodput is against the best stage:
+
+| Run | Calibrated; best stage | Order of stages | Timely goodput | Recovery, s | Failed operator requests |
+|---|---|---|---|---|---|
+| Old calibration | 134; 318 | 2, 4, 8 | 0.69, 0.84, 1.00 | 0, 2, 5 | 0 of 278 |
+| **New calibration** | 280; 458 | 2, 4, 8 | 0.36, 0.64, 1.00 | 5, 10, 10 | 1 of 278 |
+| First-tier compiler only; the generator fell 0.8 s behind at 8x | 246; 311 | 8, 2 | 0.57, 1.00 | Over 15, 2 | 2 of 157 |
+| Clients of `11def7d1`; invalid, the generator fell 9 s behind at 8x | 254; 565 | 2, 4, 8 | 0.45, 1.00, 0.05 | 0, 3, 14 | 3 of 230 |
+| The same, at a load average of 380; 3 s behind at 4x and 9 s at 8x | 98; 171 | 2, 4, 8 | 1.00, 0.12, 0.17 | 0, 4, 11 | 0 of 230 |
+
+In the first four runs, leaving out the stage that the generator lost, the first stage is the worst, whatever its multiple. In the second run's first stage, about 330 lookups a second succeeded, which is above the calibration, but only 163 within 1 s.
+**So the mirrors did their work, and half of it went to lookups that were already late.** Attempts peaked at 3,300 a second, with 2,300 new connections, and fell to 1,100 within 25 s.
+The mirrors' time was 41% event loops, 21% the optimising compiler, which never caught up, 13% store reads, and 12% sync and edits. The compiler raises the later stages' capacity, but the dip also occurs without it.
+
+We tried to prevent deoptimisation with `-XX:PerMethodTrapLimit=0 -XX:PerBytecodeTrapLimit=0`. The options reached the generator too, which stalled, so there is no result.
+**What stands in the way** is that a mirror cannot tell a retry from a first attempt. A lookup's age in its request would let the queue serve young lookups first. That changes the protocol and both clients, and was not built.

@@ -3,7 +3,7 @@
 ## The problem
 
 A shop's second domain had no reviews, and a scam seller's page showed its marketplace's 4.4. Both need a signed pointer from a host to another company.
-An ordinary company must not pay for it: no round trip, and a few bytes. [docs/sellers.md](../docs/sellers.md) has the result.
+An ordinary company must not pay for it: no round trip, and a few bytes. [docs/guides/sellers.md](../docs/guides/sellers.md) has the result.
 
 ## Where the pointer is
 
@@ -47,3 +47,14 @@ On a busy machine with one origin node, `write` added 100,000 aliases in 16 s. `
 Looking up the scores of 5,000 aliases took 4.9 s, and of 5,000 absent hosts 3.3 s (0.6.0: 3.1 s). These are single runs.
 
 A deleted company keeps its aliases, so that `revert` restores everything. A node of 0.6.0 accepts a raw put of an alias without a check, and it is then in no index; clients still follow only one step.
+
+## The cost of a lookup, at `7a349fac`
+
+| Lookup | Round trips |
+|---|---|
+| An ordinary or absent company, or a marketplace itself | 1 |
+| An alias or a seller | 2; up to 4 for a seller that is an alias, under an alias |
+| Their next page, given the earlier answer's `redirects` | 1, or 2 with a filter |
+
+The extension's first query starts its range of reviews at `redirect`, which adds one byte, and none to an ordinary company's answer. `lookupAddress` adds 51 bytes per name to a query,
+and has at most 124 reviews a page, or 61 with a filter. [The journal](aliases-and-sellers.md) has the alternatives.

@@ -66,3 +66,22 @@ never does. They now wait again when it is under 2 s behind.
 probes chose. Three slow ones in a row took 1.7, 1.5 and 2.4 s, each with the backlog of the last. The archiver is a single client, so its log transfers now
 start at 16 connections, which also spares a catch-up its ramp-up. The three worst versions were 1.9, 0.9 and 0.7 s later than the usual 2.1 s before, and 0.1 s at most afterwards
 (one run of 170 s each, busy machine).
+
+## Six runs of `bench archive`
+
+```sh
+./finchpost bench archive --rounds 1 --json
+```
+
+Three origin nodes and a mirror take 300 edits/s for 30 s without an archive, and for 30 s with one. The archiver is 150 ms away on an
+[emulated network](../docs/guides/testing.md#emulated-networks) with CUBIC and 1% loss each way; its bases bypass the links. It then restarts and copies 39 MB of missed log.
+The runs shared a busy 32-core virtual machine, whose load caused the high values on both sides.
+
+| Six runs, in order | Without an archive | With | Target |
+|---|---|---|---|
+| Acknowledgement, p99 in ms | 1,515, 1,085, 1,587, 1,090, 1,180, 1,489 | 1,040, 1,021, 1,961, 1,118, 1,141, 1,119 | Nothing added: met in the median |
+| Visible on the mirror, p99 in ms | 3,836, 3,078, 3,555, 3,095, 3,169, 3,495 | 3,068, 3,057, 4,409, 3,102, 3,138, 3,131 | Under 1 s added: met |
+| Catch-up in Mbit/s, including start-up | | 33.3, 31.8, 28.2, 34.7, 31.8, 30.4 | 20: met |
+
+No root bypassed the archive. [The journal](archive.md) has the variants that were tried,
+and [transfers.md](../docs/performance/transfers.md) the catch-up from a single node.

@@ -106,7 +106,7 @@ Waits are in ms, with a resolution of 1%, and misses are bold. No answer was wro
 | `half_fleet_worst_10s_origin_share` | **0.43**, 0.03, 0.08% | | | 0.1% |
 
 - **The peak's p99 is low because it has two regions.** A new browser races four, so it always asks its own. Of eight, it misses its own half of the time.
-- **The origin outage assumes that new clients may use the [fallback](../docs/time.md#the-fallback).** An extension has a stored proof from its installation. One that is installed during the outage gets no answer.
+- **The origin outage assumes that new clients may use the [fallback](../docs/design/time.md#the-fallback).** An extension has a stored proof from its installation. One that is installed during the outage gets no answer.
 - **Browsing clients were still finding their region,** after about 40 lookups each. A third run, with `--warmup 50` and 10% of its packets late, had a p99 of 890 ms and 13% remote answers.
   Of the extra handshakes and bytes, only the totals are measured.
 

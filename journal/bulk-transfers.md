@@ -109,3 +109,51 @@ The same 63 MB, on a busy machine, in Mbit/s:
 With more steps a drain costs more, and with a longer slice the steps are the limit, so only both together gain. The second sample is for the runs in which
 a probe failed because the new connections had not finished their handshakes. Steps beyond twelve start only while steps take under 1.5 s, since 24 responses would time out
 on a full link of 5 Mbit/s. The origin still gets at most twelve. What remains is 5 s of ramp-up and 3 s of small last steps; between them the rate is 40 Mbit/s.
+
+## The parameters, at `7a349fac`
+
+The server splits only a response of status 200 and at least 64 KiB, after a first part of at least 16 KiB. It admits and
+charges the response whole, in its route's class, and keeps it in the client's share of memory until it has sent
+that many bytes or the timeout for reading it ends. So no byte is sent twice, and a part that breaks off fails its request.
+Requests for parts count as `operations`. Kept responses take at most a quarter of the memory budget; beyond that, responses are sent whole.
+
+| The requester's parameter | Value |
+|---|---|
+| Connections to one node | 1, 4, 16 or 48, and at most one per part. The archiver's log transfers start at 16. The first is the node's usual connection; the others close after 15 s without a request |
+| A higher limit is kept | While it is 1.25 times as fast as the lower one, and that carries under 40 Mbit/s. Higher and lower limits are tried again from time to time |
+| Part | What one connection carries in 0.2 s, from 16 KiB to 2 MiB; two at a time per connection. A fast link thus gets most responses whole |
+
+## Every run, against release 0.6.0
+
+```
+./finchpost bench transfer --json [--loss 1] [--cut 30] [--phases backup,seeding,origin_seeding,feed,repair,archive]
+```
+
+The receiver is 150 ms from its single source, on an [emulated network](../docs/guides/testing.md#emulated-networks) with CUBIC,
+1% loss each way and no uplink cap. The data is one shard. A run of all phases takes about 12 minutes. Rates are
+body bytes over the whole transfer, including the first 5 s, in which the [connections](../docs/formats/nodes.md#bulk-transfers) are added.
+The figures are three runs with 400,000 records on a busy 32-core virtual machine; those of the feed and of seeding from the origin are from `2fa48ca9`, on idle cores.
+Those of release 0.6.0 are single runs with 200,000 records on 4 cores of a busy machine.
+
+| Transfer; the target is 20 Mbit/s | Size | Release 0.6.0 | Mbit/s |
+|---|---|---|---|
+| Backup | 332 MB | Fails at its first chunk | 33.2, 31.4, 31.7 |
+| Seeding from a mirror | 203 MB | 0.9 Mbit/s | 32.8, 37.7, 35.3 |
+| Seeding from the origin | 203 MB | Not measured | 27.8, 27.7, 29.6 |
+| Repair after a day of edits | 63 MB | 1.0 Mbit/s | 24.2, 23.0, **13.8** |
+| The archive's log | 68 MB | No archive | 31.6, 33.3, 26.1 |
+
+The slow repair ran beside two other clusters, and was not traced. [Three more runs](bulk-transfers.md#repairs-three-limits) reached 24 to 26 Mbit/s.
+
+| The feed of a full mirror at 300 edits/s, for 60 s | Release 0.6.0 | Measured |
+|---|---|---|
+| From a version's timestamp until it is stored: mean; share within 5 s | 7.3 s; 25% | 0.83 to 0.94 s; 100% |
+| Served root behind the origin's: median; maximum | 6.4 s; 18 s | 0 s; 0.4 to 2.7 s |
+| Origin egress for two mirrors, in copies | 2.08 | 1.80 to 1.91 |
+
+The remaining figures are single runs on 4 cores of a busy machine.
+Without loss, the backup reaches 123 Mbit/s and opens 4 connections, and seeding 71 Mbit/s with 2.
+A cut of 30 s lengthens the backup by 31 s, and seeding by 33 s. It repeats only the requests in progress.
+
+Many small shards (`--records 100000 --shards 16`) have not been measured since their repairs overlap.
+A shard at full size has about 2 GB.

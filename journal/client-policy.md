@@ -9,7 +9,7 @@ every mirror for a proxy's block page, and kept a region 80 ms away for a day.
 
 ## Decision
 
-One class maps an event to actions, without I/O, in both languages ([docs/client.md](../docs/client.md#selection)). It has about 40 parameters, and the
+One class maps an event to actions, without I/O, in both languages ([docs/design/selection.md](../docs/design/selection.md#selection)). It has about 40 parameters, and the
 directory refresh and the code around it about 15 more constants. The simulator now drives that class in one thread, instead of whole clients on virtual threads.
 It records `test-vectors/decisions.json`, which the TypeScript port replays. To make that possible, the policy uses integers and a generator whose products fit a double.
 

@@ -51,3 +51,14 @@ A mirror that cannot reach the origin still gets roots from its upstreams, so it
 nonces are batched, so a request cannot carry a hop count without splitting the batches by it. Instead a mirror has one route at a time, and
 takes a new upstream only from a proof that arrived while it had none and refused all requests. That refusal is also the immediate "no signer".
 Failing over within a request was rejected without being built: two mirrors that lose the origin together would pass it back and forth.
+
+## The rules, at `7a349fac`
+
+Every node asks all members for their wall clock twice a second, over the Raft connections. Cluster time is the median of a
+majority's samples of the last 3 s, extrapolated on the node's monotonic clock. Any node therefore signs a time proof without
+a round trip. It has no cluster time 3 s after it loses the majority, and then holds over for time proofs alone.
+
+- One wrong clock cannot move cluster time, by its offset or by its rate, on the leader or elsewhere.
+- If only two of three nodes are up and their clocks differ by over 2 s, one counts only if the other has stepped away from the
+  last median, or already disagreed with it. Otherwise, or if each node blames the other, no version or time proof is signed until they agree or the third node returns. The same holds for the middle two of four clocks.
+- Cluster time never decreases. If a majority's clocks step back, it runs at 99% of real time until they meet it.

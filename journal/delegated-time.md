@@ -1,6 +1,6 @@
 # Delegated time in the clients
 
-The rules are in [docs/time.md](../docs/time.md), the earlier ones in [time.md](time.md), and the shields' side and the network's figures in [shields.md](shields.md).
+The rules are in [docs/design/time.md](../docs/design/time.md), the earlier ones in [time.md](time.md), and the shields' side and the network's figures in [shields.md](shields.md).
 
 ## Problem
 

@@ -92,3 +92,22 @@ condition, so the repair of one large bucket counted as no progress.
 
 **Costs.** The origin cannot know which shard the mirror dropped, and may remove another, which the mirror then exchanges by a download. After a drop it refills the quota to 60%, not to the earlier level.
 The evidence is `QuotaPolicyTest`, with a model of the origin, and `VolunteerTest`; no mirror was run near its quota under load.
+
+## The thresholds, at `7a349fac`
+
+The quota counts every file in the data directory, including temporary files, the cache and a log that
+you put there. Before each write of records, the mirror reserves space for them and for the compactions
+that follow, about a tenth of the quota. It does not store what does not fit, and forwards those lookups.
+
+The origin alone selects your shards, within 75% of the **usable** quota that the mirror reports: the quota less other files. For example, a log
+of 1.7 GB in a quota of 8 GB leaves 6 GB usable, and the origin reduces the shards to 4.5 GB.
+
+| The data directory has | The mirror |
+|---|---|
+| 85% of the quota reserved | Shrinks its page file |
+| Shards and other files above 85%, 97% reserved, or refused writes | Erases overwritten values, for as long as its repair advances, unless the files exceed the whole quota |
+| The same after that, the last two for 30 s | Drops the shards that do not fit, unfinished ones first, and reports less |
+| Less than 85% reserved, 10 minutes after a drop | Reports its whole usable quota again, and holds what the origin assigns. That wait doubles with each further drop, up to a day |
+
+After you lower the quota below the current use, the mirror waits up to 10 minutes for the origin's selection, and stores no records until it has erased the other shards.
+Erasing starts about 30 s after a shard is removed, and needs up to a tenth of the quota beyond the current use.

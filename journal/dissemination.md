@@ -2,7 +2,7 @@
 
 Feeding 1,400 full mirrors directly would take 4.5 Gbit/s, and any mirror that relays can lie. The
 targets are 10 copies of the stream from the origin and 5 s from acknowledgement to 99% of the honest
-mirrors. The result is in [docs/sync.md](../docs/sync.md).
+mirrors. The result is in [docs/design/sync.md](../docs/design/sync.md).
 
 Unless stated, numbers come from `finchpost bench dissemination` with 50 mirrors of 4 shards each, 20%
 offline, at 300 edits/s. The machine was shared (load average 20 to 70), so counts of bytes and requests
@@ -207,3 +207,110 @@ The stream was 12 kB/s, so each node's minimum budget of 64 KiB/s allowed five c
 whose deltas are pushed, polls again only when one is late. Together they gave **8.6 copies against 12.8**, with edits visible after 2.6 s in both; one run each, with 100 lookups/s on 18 busy cores. They were not measured apart.
 
 Each further greedy mirror still costs its own topics once per node, or more if it repeats requests, up to that minimum budget. At 300 edits/s the minimum is 2.4 copies in all, and so within the bound.
+
+## The feed's parameters, at `7a349fac`
+
+If A's delta is over 1 s late, A publishes 812 without it, forwards that bucket like B, and stores the delta when it arrives. A full mirror instead stores a version's
+deltas only together, and answers from its complete version meanwhile. A store that has trailed the root for 20 s, as on a slow disk,
+treats all deltas as late, and commits them in batches of 8 versions, or more if it could not catch up otherwise.
+
+| Parameter | Value |
+|---|---|
+| Global upstreams | 8: 2 in other regions, and 3 chosen without regard to shards |
+| Upstreams per shard | 5, with 2 in other regions; 3 and 1 once the mirror has 24 in all |
+| Candidates | The directory's online mirrors, by recent failures and then by rank. Before the first directory, the seeds and saved addresses |
+| Subscribers | What a quarter of the uplink can feed, from 14 to 64. Shields rank first, and unlisted and delisted mirrors last. Each may download four copies of the stream |
+| Hedge of a download | After twice the median upstream's hedge delay, 0.35 to 5 s, plus an allowance for the size. A subscribed origin node goes first |
+| Replacements | After a burst, one in 2 s, so that overload does not multiply handshakes. Four a second while an overdue shard has at most one upstream that answers and manifests are on time |
+
+| An upstream is dropped if it | Reason in metrics | Its health record counts |
+|---|---|---|
+| sends a bad signature, digest or encoding, in any service | `invalid` | Invalid data |
+| announces a payload and sends none, or sends too much | `withheld` | A failure |
+| times out or resets the connection | `unreachable` | A failure |
+| loses two consecutive hedges | `stalled` | A refusal |
+| is 2 s behind the mirror at two checks; at most one in 2 s | `lagging` | A refusal |
+| answers with an error status | `refused` | A refusal |
+| is not needed | `redundant` | A refusal |
+
+A topic is **overdue** when a manifest is 1 s late, a delta is 1.2 s behind its manifest, manifests arrive 4 s late, or the root trails the manifest by 6.5 s
+and by 2 s more than it last did at an origin node. After 1.5 s of that, the mirror keeps trying 2 random upstreams. When the origin is due, it follows
+a shield, and then one origin node, until it has caught up.
+
+### The origin's feed
+
+The origin serves only listed mirrors, within 8.5 copies of the compressed stream, and at least 64 KiB/s per node. Unused budget accumulates for as long as
+payloads are retained, so that a fleet that was cut off can catch up; a short interval can therefore exceed the average.
+
+| Part | Budget | Who gets it |
+|---|---|---|
+| Slots | 6 copies; up to a third more for greedy holders | A topic's online holders in directory order, 12 s each. Both sides compute that from the directory and the manifests' timestamps, so no behaviour gains or keeps a slot |
+| Fallback queue | 2.5 copies, and what silent slot holders leave of 4.5 | Any other download of the mirror's own topics, after at most 3 s: shields first, then the fewest recent bytes per topic, and delisted mirrors last. Once in 10 s, a request for manifests alone goes first |
+| Announcements | Half of the fallback budget, after a burst of 32 KiB | Mirrors without a slot first, then the least recently served; 429 after 1.5 s. Those that slots need are free; a shard's slot needs one, unless a delta is late. Each has about 250 bytes, plus 10 per topic |
+
+One batch may exceed the budget, so that a payload of any size can leave. It is repaid from half of the later budget.
+
+| Situation | Action |
+|---|---|
+| An upstream retains the missing versions | They are downloaded in batches of 1 MiB |
+| No upstream retains a shard's deltas | After 4 s the shard skips them, and its buckets are repaired |
+| No upstream retains the manifests | A restart of the chain after 1.5 s |
+| A root is missing 15 to 20 s after an origin node announced it | A restart of the chain from that node |
+| The mirror starts | A restart of the chain, before it answers. It ignores peers behind its saved manifest, and for 8 s those whose root is over 8 s old |
+| No node supplies a manifest within 12 s of the start | The mirror serves and announces its saved root while that is fresh. A restore can read it at any age |
+| No manifest for 15 s, and an upstream announces a newer saved root | The mirror moves to that version and its key epoch by repair, or tries another upstream's after 20 s |
+
+After such a move, a changed bucket that no reachable node has gets 429, unless a full mirror's complete version is still fresh.
+An origin node that restarts without a majority offers only its stored manifest.
+
+Nodes retain 120 versions in memory: within 32 MiB on a mirror, and an eighth of the heap, at most 256 MiB, on an origin node.
+The last four versions may use a sixth of the heap, and the newest is always kept.
+
+A mirror judges freshness by its wall clock. When that makes the served root over a minute old, it asks the origin for a
+time proof, every 10 minutes, and uses the earlier of the two times. So a fast clock does not expire fresh roots.
+
+If the disk refuses the write, it retries every 200 ms. A mirror that restarts before a retry succeeds needs a peer to verify that epoch again.
+
+## Four fleet sizes, in release 0.4.0
+
+```
+./finchpost bench dissemination --json --records 3000 --seed 1 --edit-rate 300 OPTIONS
+```
+
+All nodes run on one 32-core AMD EPYC machine, with TLS, 8 regions, round trips of 30 and 150 ms, and
+300 edits/s (about 135 kB/s compressed). By default, 20% of the mirrors are offline and 10% of the rest
+are faulty. The data set and the read load are small, so that the fleet fits. Every answer is checked:
+in the runs below none was wrong, and no lookup failed. Each row is one run.
+
+| Mirrors | Origin egress, in copies (target 10) | Visibility (target 5 s) | Version stored after, mean | Stored within 2 s | Copies that a mirror downloads | Sync requests/s per mirror |
+|---|---|---|---|---|---|---|
+| 50, on 8 cores | 5.4 | 2.5 s | 0.57 s | 100% | 1.00 | 20 |
+| 400, on 8 saturated cores | 7.8 | 3.8 s | 1.67 s | 69% | 1.02 | 17 |
+| 1,400, on all cores | 8.0 | 3.0 s | 0.80 s | 100% | 1.00 | 16 |
+| 50 full, 15 of them faulty in sync, on 8 cores | 8.6 | 2.8 s | 0.41 s | 100% | 1.01 | 13 |
+
+| Mirrors | `OPTIONS` |
+|---|---|
+| 50 | `--mirrors 50 --mirror-coverage 0.25 --origins 3 --rate 50 --clients 50 --warmup 20 --duration 20` |
+| 400 | `--mirrors 400 --mirror-coverage 0.0625 --origins 3 --rate 25 --clients 25 --warmup 60 --duration 25 --audit-interval 0` |
+| 1,400 | `--mirrors 1400 --mirror-coverage 0.0625 --rate 100 --clients 100 --warmup 80 --duration 25 --audit-interval 0` |
+| 50 full | As for 50, but `--duration 25 --mirror-coverage 1 --faulty offline=10,occupy-slots=5,withhold-sync=3,corrupt-sync=3,lag=2,stall=2` |
+
+- **Origin egress** is the feed's response bodies from all origin nodes, divided by one compressed copy
+  of the stream. Against the uncompressed edits it is about half as much. The origin sent no repair data
+  in the runs with default faults.
+- **Visibility** is the time from an edit's acknowledgement until 99% of the honest mirrors serve its
+  version, at the 99th percentile of edits. The origin holds each root back for 2 s of it. Mirrors are
+  polled every 250 ms, or every 500 ms among 1,400.
+- Among 50 mirrors, the four default faulty ones lie in answers and not in sync.
+
+### Limits of these figures
+
+The 1,400-mirror run keeps 85% of the machine busy. Its lookups' p99 is 298 ms, and the origin answers none of them.
+It runs without audits and the optimising compiler, to fit. The directory therefore never marks the offline mirrors, and they keep their origin
+slots. [fleet.md](../docs/performance/fleet.md) has the delays on separate machines.
+
+The visibility target is missed when mirrors lack processor time: beside a process that took 4 cores, it was 5.3 s at 1,400 mirrors.
+
+[journal/dissemination.md](dissemination.md) compares `--push-upstreams` and
+`--version-interval` settings.

@@ -174,3 +174,49 @@ have sent nothing back within 135 s.
 
 The cost: a browser scans silent mirrors at 0.7 a second instead of about 6. Mirrors that refuse or lie are scanned as fast as before, and
 hedges are exempt, so a network that comes back is still noticed. The count is lost when the worker restarts; 96 leaves room for two of them.
+
+## The badge's behaviour and the guarantees' mechanisms, at `7a349fac`
+
+| Cannot verify right now | No node gave an acceptable answer, the time cannot be established, or the version floor cannot be stored; the panel says which. It appears after at most 10 s, while the search continues for up to a minute. It retries after about 15 s, doubling up to 5 minutes |
+
+Values should have the documented form. The extension also reads what a database export makes of it, where that is unambiguous: a quoted
+number, `1` or `"true"` for true, a type wrapper such as `{"$numberInt": "5"}` or `{"N": "5"}`, and a Unix timestamp as a date, shown as its day in UTC. Any other value is shown as plain text.
+
+The badge stays clear of what the page pins to the window, such as a cookie banner, and ignores the page's CSS `zoom`. Drag it to another corner, or
+use the arrows button in its panel; the corner applies to all sites. "Hide on this site" removes the badge and stops lookups for that host. The toolbar popup brings it back,
+looks up the current site or any other on demand, and has a diagnostics view: the last mirror and
+version, the version floor, the time source, and rejected answers with their reasons.
+
+The badge appears once the page has been parsed, as the last element of its `<body>`. If the page then removes or moves it,
+as by rendering again, it returns after about 0.5 s, with its panel closed and without a new lookup. To load its fonts early, Chromium lays it out
+unpainted while the page has no `<body>`; a `MutationObserver` can see that.
+
+A page's scripts and styles cannot reach into the badge: it is in a closed shadow root in Chromium, and in a frame of the
+extension in Firefox. A page can still remove it, cover it or draw an imitation, as with any content inside a page. In Firefox, a page
+with a `sandbox` policy that lacks `allow-same-origin` gets no badge. No page can touch the toolbar popup.
+
+| Guarantee | Mechanism |
+|---|---|
+| One version on screen | Each page of reviews is requested together with the score and the counts, and replaces the previous answer whole |
+| Never an older version | The floor is committed to IndexedDB with strict durability before an answer leaves the worker. All tabs share it, and the `unlimitedStorage` permission exempts it from eviction |
+| No older answer returns | After Back, the page gets a new badge. A tab that was hidden, or a rewritten page that stops the transition events, shows its answer again only if that is not below the floor. In Firefox, a badge that the page has removed returns with its answer only if the worker knows no newer one for that domain. A visible tab withdraws its answer when another tab or the popup gets a newer one for any host of its registrable domain. The answer that it then gets does the same to the others only if its records have changed |
+| No answer of a retired key | The worker tells every view when it adopts another trust root, also outside a lookup. Each view withdraws its answer and asks again |
+| Never over 5 minutes old | A visible tab refreshes at an age of 4 minutes. Any tab withdraws its answer at 298 s, including the slew allowance, and at once after sleep or a clock step. A page cannot cancel that timer, and it runs where JavaScript is blocked. A badge whose script is blocked or has ended, as during an `alert` or when Firefox disables the extension, disappears within 10 s |
+| Reuse weakens nothing | Pages of one host share an answer for up to 60 s, while the worker runs. Each reuse repeats the checks of the age, clocks, key epoch and floor |
+| A wrong device clock does not matter while a signer is reachable | Age is measured against a time proof. The first is requested right after consent, and no answer is shown before it. In a network without shields, while no signer is reachable, the stored proof applies: a fast clock then fails the lookup, and a set-back while no worker ran can hide that much age |
+| A stopped worker costs only time | The tab sends its request again, which starts a new worker |
+
+The browser stops an idle worker after 30 s, and its monotonic clock restarts with it. A new worker keeps
+the time proof only if another monotonic clock has covered the gap: that of an offscreen document in Chromium,
+or of a tab that has stayed on one page in Firefox. Otherwise it asks for a new proof. If no signer answers then, it uses the stored proof,
+which misses a clock that was set back in the gap. Neither clock keeps the worker running. With automatic lookups, each
+navigation starts it, so that its state is loaded when the page turns out to be a shop.
+
+The worker decodes the embedded mirrors one region at a time, as it needs them, so a larger network barely slows its start.
+
+The offscreen document also sends the requests, and stays open until the browser exits. Chromium does not
+restart an extension whose process was killed with a document open. After such a kill,
+reload the extension in `chrome://extensions` or restart the browser.
+
+The library follows the client policy, which drops no mirror. The extension itself sends nothing to a mirror that has sent a
+tracking header, even if no other node answers: such a mirror is not honest, and any request could identify the user.

@@ -104,3 +104,18 @@ From the counters of a fleet on 100 machines: 128 running mirrors, 8 shields and
 
 If the client class grows with the lookups, browsers cause 410 requests/s at 1M and 1,200 at 10M; if it does not, 330 at both. With 50 lookups/s of browsing traffic, it was 0 and the time class 0.4.
 `bench network` now prints each class, as `origin_time_requests_per_s` and so on.
+
+## The badge, before and after the early layout
+
+One browser runs against 24 mirrors in two regions, with the same faults, every shard and no other load. Its directory has 1,400 entries. A script blocks the shop page
+for 150 ms after its product metadata; the instant page has no such script. Samples are 1.2 s apart. Each run of `--scenarios badge --samples 21` ran beside one of the earlier extension, on 18 cores of a busy machine.
+
+| State | Key | p50 in ms | Before the early layout | Target |
+|---|---|---|---|---|
+| Worker running | `running_badge_p50_ms` | 3, 32, 32 | 14, 44, 55 |  |
+| Worker stopped | `stopped_badge_p50_ms` | 3, 16, 6 | 13, 32, 20 | 20 |
+| Connection closed too | `closed_badge_p50_ms` | 3, 13, 14 | 14, 23, 26 | 20 |
+| Worker stopped, on the instant page | `instant_stopped_badge_p50_ms` | 80, 162, 148 | 77, 125, 136 |  |
+| Browser restarted, 7 samples | `restarted_badge_p50_ms` | 120, 141, 154 | 113, 130, 128 |  |
+
+The last two rows are slower in every pair, for an untraced reason: the earlier extension also lacks the larger warm-up, sellers and private lookups.

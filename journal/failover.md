@@ -5,7 +5,7 @@
 A client must leave a dead region within a second, find one honest mirror among 1,400, and spare the
 origin. It sees only its own few requests, and a silent mirror looks exactly like an overloaded one. Every
 rule that speeds up failover therefore also amplifies an overload. Release 0.5.0 replaced these rules
-([client-policy.md](client-policy.md)). The present ones are in [docs/client.md](../docs/client.md), and current figures in [docs/performance/network.md](../docs/performance/network.md).
+([client-policy.md](client-policy.md)). The present ones are in [docs/design/selection.md](../docs/design/selection.md), and current figures in [docs/performance/network.md](../docs/performance/network.md).
 
 ## Four schedules
 
@@ -198,3 +198,19 @@ Measuring it against a real cluster found three faults that its virtual-time tes
   failures before one distant mirror can answer.
 - **Ending the search with the budget.** It breaks the promise that one honest mirror suffices. The
   sweep that replaces it starts only after 10 s, which is the price of surviving overload.
+
+## Lost regions and one honest mirror, before 0.5.0
+
+These figures **predate 0.5.0** and its selection policy. They had the Java client (`--profile java`), and delays without congestion windows or loss.
+Each row is one run unless it says otherwise, under read and write load, and no answer was wrong. All but the first ran beside other work.
+The target of `bench region-loss` for the worst 10 s is a p99 of 750 ms.
+
+| Command | Scenario | Result |
+|---|---|---|
+| `bench region-loss` | One region's mirrors fall silent, then a second's, and their clients restart | All 30,184 lookups succeeded. Worst 10 s: p99 870 ms, and 0.05% at the origin; worst second: 1,472 ms. One version signed per second and a write p99 of 0.99 s, as without the loss |
+| `bench region-loss --mirrors 80 --mirror-coverage 1 --records 5000 --rate 600 --clients 1200 --edit-rate 20 --warmup 50 --duration 40` | The same | Release 0.3.0, three runs on 8 processors; all 72,377 lookups succeeded. Worst 10 s: p99 781, 794 and **1,037** ms (target then 1 s); 0, 0.017% and 0 at the origin (target 0.1%). One version signed per second; write p99 1.0 s |
+| `bench region-loss --lost-regions 8 --origins 3 --mirrors 16 --mirror-coverage 1 --records 5000 --rate 150 --clients 2000 --edit-rate 30 --warmup 25 --duration 50 --origin-uplink-mbps 1` | Every mirror falls silent for 25 s, and the origin is overloaded | The origin served 680 lookups, about a fifth; the others failed. All its 6,266 refusals had `Retry-After`, and 2 attempts got no response. One version signed per second; write p99 1.05 s |
+| `bench honest-mirror` | 1 honest full mirror, 140 lying and 1,259 silent ones. Clients cannot reach the origin. 300 edits/s, and 134 lookups/s on the honest mirror | On 8 processors. All 16 new clients found it: median 32 s, slowest 56 s. All 10,007 other lookups succeeded, with a p99 of 1.0 s |
+
+`bench client-policy` measures racing and hedging on real mirrors; see
+[tail-latency.md](tail-latency.md) and [routing.md](routing.md).

@@ -3,7 +3,7 @@
 ## The problem
 
 Finding twenty one-star reviews of a well-rated company took 35 pages. A star index that a writer kept by hand verified, but still named a review after its takedown,
-because nothing tied the two records together. So the origin has to derive the index, in the review's own version. [docs/filters.md](../docs/filters.md) has the result, and
+because nothing tied the two records together. So the origin has to derive the index, in the review's own version. [docs/guides/filters.md](../docs/guides/filters.md) has the result, and
 [its costs](../docs/performance/filters.md).
 
 The budgets were two round trips for a company of any size, 15% of the store, 3% of the main lookup's bytes, and a peak of 20,000 edits/s.
@@ -64,3 +64,61 @@ its disk writes. Chunked entries, or the mirrors' leaf log on the origin, are th
 
 A first draft allowed eight repetitions. A mirror that holds 300 fresh versions of a busy company could then fail a lookup without lying, by serving one version after the other. The limit is now above that number.
 On a link whose round trip exceeds the interval between matching new reviews, a first page can still fail to settle.
+
+## The backfill, at `7a349fac`
+
+An import indexes every company. A network from release 0.6.0 is indexed online, from the moment that it has log format 5: each version
+visits companies in key order, for about 2,000 reviews or small companies. That takes a projected 5 hours at 60M records. Edits continue, and keep the indexed part current.
+`finchpost_origin_index_backfill_ratio` reaches 1 at the end.
+
+The backfill also runs after a restore, where it normally finds nothing to do. If over 2,000 companies need their first index in one version, it takes the rest.
+
+Mirrors of 0.6.0 store and serve derived records, and clients of 0.6.0 never ask for them. Do not restore such a network with release 0.6.0, which would not maintain them.
+
+## Measurements
+
+All figures are from four cores of a busy machine, against the commit before the [indexes](../docs/guides/filters.md). Generated reviews have no language, so
+`experiments/review-languages` has a patch that gives each one, which triples the entries, and the programs for the first two tables.
+
+### Store and main lookup
+
+`MainLookupBytes.java` imports 300,000 generated records with languages, without the value checks, and proves 5,000 reference lookups. Two runs each.
+
+| | Before | With indexes | Change | Budget |
+|---|---|---|---|---|
+| Store | 240.1 MB | 269.5 MB | 12.2% | 15% |
+| Query and section of the main lookup | 9,084 B | 9,110 B | 0.3% | 3% |
+| The same with counts, as the extension asks | | 9,214 B | 1.4% | 3% |
+| Import | 11.5 and 12.0 s | 13.7 and 14.8 s | 14 to 29% | |
+
+[Aliases and sellers](aliases-and-sellers.md) add one byte to the extension's lookup. An index costs about 200 bytes per review with a language, whatever its length. Reviews much shorter than the generator's 1.3 KB therefore exceed the 15%.
+
+### A filtered first page
+
+`measure-filters.ts` uses the TypeScript library and one mirror on loopback. Times are medians of 21 repeated lookups. Reviews are short, and one in 35 has one star.
+
+| Reviews of the company | Without a filter | One star | One star and a language |
+|---|---|---|---|
+| 8 | 1 request, 1.1 KB, 25 ms | 2 requests, 2.2 KB, 38 ms | 2 requests, 2.2 KB, 29 ms |
+| 300 | 1 request, 1.4 KB, 15 ms | 2 requests, 5.9 KB, 35 ms | 2 requests, 4.0 KB, 28 ms |
+| 500,000 | 1 request, 1.8 KB, 18 ms | 2 requests, 10.9 KB, 28 ms | 2 requests, 11.9 KB, 27 ms |
+
+`finchpost lookup --rating 1` also made two requests for the smallest and the largest, and took 7% and 11% longer than without the filter, the JVM's start included.
+`finchpost load read --rating N` generates such lookups, and `load report` checks their pages, but not their counts.
+
+### Edits
+
+```sh
+finchpost bench write --runs 1 --edits 120000 --latency-seconds 0 --etcd-load --load 32x1000x1 --origin-jvm-options=-Xms3g,-Xmx3g,-XX:+UseParallelGC
+```
+
+Three nodes and the writers share the four cores. Two alternating runs.
+
+| | Edits/s | CPU per edit on three nodes, µs | Disk writes per edit, KB |
+|---|---|---|---|
+| Before | 6,400 and 7,700 | 580 and 480 | 16 and 12 |
+| Ratings | 5,300 and 4,400 | 700 and 840 | 19 and 20 |
+| Ratings and languages | 3,700 and 5,000 | 1,030 and 760 | 28 and 38 |
+
+The budget is a peak of 20,000 edits/s. With ratings it is [met on an idle machine](../docs/performance/origin.md#peak-edit-rate). With languages that was not measured; scaling by these runs gives
+18,000 to 29,000.

@@ -3,7 +3,7 @@
 ## Problem
 
 The [page file's](page-file.md) local share was a projection, and so was the holders' CPU time. The
-[manual](../docs/performance/small-mirror.md) has the method and the current figures. This entry has the two earlier passes, one run per row, at load
+[manual](../docs/performance/small-mirror.md) has the current figures. This entry has the two earlier passes, one run per row, at load
 averages of 30 to 50 on 32 cores.
 
 Fifteen real holders would have needed another 50 GB of disk. So a patch lets the origin answer batches in their place, and `HolderLoad`
@@ -85,3 +85,29 @@ and the disk read only 1.8 MB/s. **So the mirror waits for its own core, not for
 
 The second run was a mistake: the warm-up had used the Java clients' query, and the browsers' has another key. It shows what a changed query costs a fleet. Its p99 is one stall of a few seconds, in which the mirror refused
 lookups for "too many pending section loads". The origin's write p99 was 5 to 10 s in all three runs. It shared saturated cores and a disk with other work, but the cause of neither was established.
+
+## Method of the published run
+
+Commit `8a3c5180`, one run, on a busy 32-core virtual machine: 300 s at one share, and 60 s at each higher load. The 73.5% is from 90 s at
+`efbc9284`.
+
+- The page file of 2.9 GB was warmed by 1.4M lookups at **1,800 a second**, which take three hours at peak. It had not yet been rewritten once.
+- One origin node stands in for the holders of the other 15 shards, with a patch that lets it answer refresh batches.
+- `HolderLoad` adds a holder's work: 28 section requests per 100 lookups, and 195 differences a second. The mirror relays no feed, which would add about 0.2 Mbit/s.
+- TLS runs on loopback with an MTU of 1,500, **without delay or loss**. `tc htb` limits the mirror's listening port to 40 Mbit/s.
+- All files were in the page cache; `limit_page_cache.py` limits it.
+
+```sh
+git apply experiments/full-scale-mirror/origin-batches.patch
+records=(--records 60000000)
+finchpost cluster up --directory DIR --detach --tls --origins 1 --mirrors 1 --mirror-coverage 0.0625 \
+  --import <(finchpost generate "${records[@]}")
+finchpost cluster kill --directory DIR mirror-0     # then set disk_quota_bytes, and after the warm-up uplink_mbps
+taskset -c 0 finchpost mirror run --config DIR/mirror-0/mirror.json &     # on four cores for the warm-up
+finchpost load write --config DIR/admin.json "${records[@]}" --warmup 0 --duration 330 --output writes &
+java -cp tools/cli/target/finchpost.jar experiments/full-scale-mirror/HolderLoad.java MIRROR_URL ORIGIN_URL DIR/ca.pem 60000000 SHARD 37 13 322 &
+python3 experiments/full-scale-mirror/sample.py MIRROR_URL DIR/ca.pem MIRROR_PID 300 &
+finchpost load read --config DIR/client.json "${records[@]}" --rate 134 --clients 268 --warmup 15 --duration 300 --output reads
+```
+
+It answered 70.0% locally, with a p99 of 28 ms at one share, 164 ms at 2.3 and 419 ms at 2.5. It used 42 to 57% of its core, and 488 to 524 MiB.

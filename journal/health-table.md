@@ -3,7 +3,7 @@
 ## The problem
 
 A browser's p99 was 609 ms against a roofline of 120: 4.8% of the lookups need a handshake and one more hop. An overload sent most lookups to the origin.
-The policy had 51 parameters, kept most health per search, and a second scheduler delayed its timers. [docs/client.md](../docs/client.md#selection) describes what replaced it.
+The policy had 51 parameters, kept most health per search, and a second scheduler delayed its timers. [docs/design/selection.md](../docs/design/selection.md#selection) describes what replaced it.
 
 **The code did not shrink.** The aim was half. The Java package has 2,699 lines, against 2,693 and the scheduler's 230. It has 25 parameters, but also 39 named constants, some of them former parameters.
 It does more: shields, queue times, a breaker, and its own timeouts. The stored state has its old format.
@@ -78,3 +78,67 @@ The tables under "Results" predate the last two rows.
   with 1.2% at the origin instead of 4.2%. Far above capacity it starts 1.3 connections per lookup instead of under 1, most of them to silent hosts. After "busy" it asks the origin after 7 s instead of 2.2.
 
 [client-failover.md](client-failover.md) continues from these misses, and has the five tests that this change had loosened.
+
+## Further rules of the policy, at `7a349fac`
+
+The first three delays follow the measured response times, here 30 ms. A round starts early if its attempts have failed, and late if one has just connected. A client that knows no region races all of them, and keeps the first that connects.
+
+A shield that was only quicker does not become the first choice. After two needless failovers within 16 lookups, the first part asks only the nearest shield, and a late mirror gets a second chance.
+
+A mirror reports its queue time in each answer. From `loaded_queue_millis`, the client sends no hedges or probes. From eight times that, its next lookups go to another mirror, and its rounds are narrow and slow.
+
+Three refusals open the **circuit breaker**, and answers close it. While it is open, the client retries once per round, and prefers its newest lookup. A refused failover starts a backoff, which grows from 1 s to 8 s, and from 4 s after "busy".
+Silence outweighs earlier refusals: after two silent attempts, a lookup's rounds are wide again.
+A client that has twice been told "busy" asks the origin, and scans, only after `overload_millis` without an answer. Lying mirrors look the same, so the scan then starts slowly and speeds up.
+The exception is a lookup that every mirror and shield has refused: it asks the origin at once, and repeats each node after that node's own backoff.
+
+### Browsers and slow links
+
+A browser sees no handshakes, and completes the download of a cancelled attempt. So from its fourth pending attempt, it first sends a **preflight**, `GET /v1/root`, and starts no more downloads while two are pending.
+Other clients cancel all downloads but one when three are late. Mirrors that stall can cause either for at most a third of the time.
+
+One pass over 1,400 silent mirrors takes under 45 s (simulated). A browser's socket pool allows 96 silent mirrors per 135 s, so there it takes 34 to 55 minutes of searching.
+An expired root is an ordinary rejection, because many mirrors may be lying together. So in an origin outage of over 5 minutes, lookups scan until they fail, and slowly after the first pass.
+
+### Time searches and probes
+
+A **time search** sends its requests on the lookup's connections, and to the region's shield if the lookup needs a handshake anyway. If an answer waits and those nodes refuse or are late, it asks 4 operators in all and one signer, and then every shield and origin node. time.md says what follows.
+
+**Probes** are small verified queries after a lookup. They never raise the floor, and an idle client sends nothing. They look for a volunteer in the home region, for a nearer region while the round trip is above
+`nearby_millis`, for a newer root while the mirror's is old, and in a browser for a standby.
+
+### Directory
+
+After a lookup, a client reads the origin nodes and its own region from the signed directory every 6 hours, and the next 128 entries of the whole directory every 12 hours.
+It asks the node that has just answered, at most once a minute. A new client first waits a random part of each interval.
+A configured address that the directory no longer lists is kept as `delisted`. After a key recovery, the configured addresses are `online` again,
+all others become `delisted` mirrors, and both refreshes are due: the stolen key may have signed those entries.
+
+### Repeated requests
+
+These go to the same node, without a penalty:
+
+| Outcome | Then |
+|---|---|
+| 409 to a request without `root` | The request is repeated with `root`. It has one from the start if the floor came from another node less than 10 s ago |
+| `unknown_epoch`, or a 409 whose root has a newer epoch | The trust chain is fetched |
+| `rollback` at or above the `min_version` sent | A concurrent lookup has overtaken the answer; see below |
+
+The TypeScript client does not send an expired floor as `min_version`.
+
+### Overtaken answers
+
+A client runs at most 32 searches at a time. Further lookups wait in arrival order, before their timers start.
+A search that a node has refused as busy or behind stops counting, unless it awaits a connected node. At most 32 retries await one node.
+
+A lookup that is slower than concurrent ones, of any tab or process with the same state, finds its answer below the floor and asks again.
+
+| Overtaken answer | Then |
+|---|---|
+| The first of a search | The request is repeated |
+| The second | The search also retains the lock that every acceptance needs, until it ends or for 1 s. Its hedges continue |
+| Each later one | The same, for 5 s |
+| The fourth from one node | That attempt fails as a timeout |
+
+While the lock is retained, every other lookup with that state waits, and a deliberately slow mirror can cause that.
+Java uses `FILE.lock`. TypeScript uses `FILE.acceptance.lock`, or a Web Lock with IndexedDB. The extension's worker is its store's only client, and needs neither.

@@ -390,11 +390,11 @@ got an honest node's time proof, and accepted no forged answer after its first l
 
 ## Totals of release 0.4.0
 
-These runs predate the [random scenarios](../docs/chaos.md#random-scenarios), and
+These runs predate the [random scenarios](../docs/design/chaos.md#faults), and
 [missed faults](#why-the-scenarios-missed-the-faults-of-040) that those find.
 Nineteen runs of release 0.4.0 recorded 3.8 hours of history with both clients, on 24 saturated cores of one machine. They ran all 56
 scenarios on 5 origin nodes, and the 54 that fit on 3, with full and partial mirrors. Two waited for the real 300 s expiry.
-Their power losses are those of [disk images](../docs/chaos.md). Real ones, seven each for 3 and 5 nodes on separate machines, lost no write,
+Their power losses are those of [disk images](../docs/design/chaos.md). Real ones, seven each for 3 and 5 nodes on separate machines, lost no write,
 but were run only for release 0.3.0.
 
 | Promise | Checked | Count | Violations |
@@ -476,3 +476,229 @@ Of the mutants, only three ran for this check. The checker caught `key-epoch-che
 `ts-mirror-epoch-check` in both; with more cores it caught both, once each.
 
 The check for 0.5.0 had eleven runs at f9bf40ec: 58 minutes, 260,255 lookups and 32,842 acknowledged writes, with no violation. It predated the page file, shard splits and store format 2.
+
+## The scenarios, the workload and the checker's exceptions, at `7a349fac`
+
+Scenarios marked \* need `--loop-disks`, and those marked † `--breakpoints`.
+
+### Random scenarios
+
+`random` draws one value of each dimension below, nests those faults, and lets 48 devices per language take one step inside them.
+`random-nodes` has only the last four dimensions and no devices, and takes a third of the time. The progress output names each draw.
+
+| Dimension | Values besides none |
+|---|---|
+| Theft | The devices' mirrors get the online key, and keep using it after a recovery |
+| Time | Every wall clock jumps 310 s or 65 minutes |
+| State file | A process stops for 25 s between reading and writing it, while another accepts newer versions |
+| Key | A rotation or a recovery, sometimes with the leader killed straight after |
+| Mirrors | A third or all but one misbehave. One process is paused, or killed twice with some disks wiped |
+| Shards | A forced or a requested split |
+| Origin | One of the three below |
+
+- **Outage.** Any of: a restore drill, one clock 10 minutes off, a full or one-way partition, and a pause, kill or reboot of one to
+  all nodes. Each selects its own nodes.
+- **Disk loss.** Up to a minority misses the last writes, and all nodes are killed. Each returns early or late, with or without a
+  reboot, and with an intact, old, empty, torn or damaged disk. One copy of each write remains. The schedule overrides the vote gate only if
+  a majority of the disks is damaged.
+- **Restore.** All origin disks are lost. The backup can lack a key epoch, and a source can sign with the old key. Up to all mirrors but one
+  lag; the others can restart, and every root can expire. Or the backup is current, and the restore is a recovery. Writers stop first.
+
+A **device** is a real client with its own state file, clocks and view of the network: the origin nodes, and 1 to 1,400 virtual
+mirrors in front of the real ones. It has either a session store, as the extension does, or a boot clock. It lives for six steps on average. A step has one to three lookups, and draws each of these:
+
+| Of a step | Values |
+|---|---|
+| Restart | None, the worker without its session store, or the process |
+| Clock | Unchanged, correct, from a minute to 400 days off, or set back to the recorded answer. The device is awake or asleep during a jump |
+| Faulty mirrors | None, the last one that answered, all but one, or all |
+| Their fault | Replay a recorded answer, sign with a stolen key, 429, 503, 409 "behind", a block page, refuse or drop. At most 40 drop |
+| Their time | Proofs are relayed, refused or dropped. `Date` is true, the device's, the recorded root's or absent |
+| Honest mirrors | With or without a signer. Busy, behind, blocked or refusing for one request, 2 s or 8 s |
+| Origin nodes | Reachable, refusing or dropping |
+
+### Fixed scenarios
+
+These are interleavings that chance would not reach, and draws of the random scenarios that a mutant or a past fault needs.
+
+| Origin scenario | Fault; a third of the mirrors misbehave meanwhile |
+|---|---|
+| `pause`, `kill` | SIGSTOP or SIGKILL for the largest minority, usually with the leader |
+| `crash-loop` | One node is killed four times during its start-up |
+| `partition` | The leader's minority is cut off from its peers. Clients still reach it |
+| `one-way-partition` | Every byte from a minority, or to it, is blocked |
+| `full-partition` | Every node is cut off. Honest mirrors must still get the last acknowledged write |
+| `flapping-links` | Each link is repeatedly opened, blocked, or blocked for responses only; held bytes arrive late |
+| `lossy-links` | Raft links have 150 ms and 3% loss, and every node is offered more writes than they carry. The leader is cut off, and the next one killed. A stable leader's versions must be at most 5 s apart. It runs only under `finchpost emulate-network --` |
+| `majority-loss`, `long-majority-loss` | A majority is down for 5 to 20 s, or for 320 s. The second runs only when named |
+| `majority-restart` | All nodes are killed, and a bare majority without the leader must continue |
+| `isolated-restart` | All nodes are killed straight after a write, and restart without peers. Each must serve reads; one of them, and every honest mirror, that write |
+| `isolated-catch-up` | The same while all mirrors are down or paused. They must then catch up within 60 s without a majority |
+| `cluster-crash` | All origin nodes and mirrors are killed, and the restart markers are deleted |
+| `stalled-signing`† | The leader commits transactions, but proposes no seal for 6 s |
+| `leader-clock` | The leader's clock is 10 minutes ahead and behind, finally with a minority down as well |
+| `old-disk`, `old-disk-reboot`, `empty-disk`, `torn-log`, `damaged-log`, `old-and-empty-disks` | Only a bare majority has the last writes. It is killed, and its first node to return has lost them. In `old-and-empty-disks` all nodes reboot, and two have lost them |
+| `checkpoint-crash` | The receiver of a checkpoint, or every sender, is killed during the transfer |
+| `file-size-limit`, `full-disk`* | Writes fail with EFBIG or ENOSPC on a minority or on all nodes. Nodes that exit are restarted |
+| `election-write-error` | Every node's write of its term and vote fails part of the way through |
+| `power-loss`*, `power-loss-override`* | All nodes lose what they had not fsynced. In the second, a majority continues without the leader by overriding the vote gate |
+| `power-loss-after-checkpoint`*, `power-loss-after-compaction`* | The power fails once a node has installed a checkpoint, or every node has deleted the log entries of a write |
+| `power-loss-after-restart`*† | A majority is killed before an fsync, and restarts from the page cache. It elects a leader and commits writes, and the others continue without that leader after a power loss |
+| `power-loss-during-directory-fsync`*† | Every fsync of a directory stalls, and the power loss removes the log segments created since. POSIX allows that; ext4 never does it |
+| `power-loss-during-fsync`*† | A majority's fsyncs stall for 8 s before the power fails, and only that majority returns |
+
+| Election scenario† | Interleaving |
+|---|---|
+| `vote-during-append` | A vote request reaches a follower between the term check of an append and the append itself |
+| `stale-winner` | An election's winner stalls until it is a candidate in a later term |
+| `forgotten-vote` | An old disk forgets a vote, and another candidate asks for one in that term |
+| `deposed-leader`, `old-disk-candidate` | An old disk forgets a whole term. The previous leader then sends entries, or the node itself seeks election |
+| `forgotten-acknowledgement` | One of five acknowledges entries, forgets them and passes the vote gate without the leader. After an election, a second node acknowledges them |
+| `unstored-term` | A follower of five cannot store a term, receives its entries, and restarts into the previous leader's |
+
+| Operator scenario | Steps |
+|---|---|
+| `key-rotation` | A rotation or a recovery under load, sometimes with the leader killed straight after |
+| `missed-rotations` | A client that knows only mirrors misses 3, 5 or 34 key epochs, and returns when all mirrors but one lie |
+| `misissued-roots` | The real key signs roots for another network, a retired epoch, the future, and a tree out of order |
+| `stolen-key` | An attacker at one node's address signs an old backup from version 2^61, which mirrors and clients follow. It keeps running after the recovery |
+| `restore` | All origin disks are lost once the mirrors have the last write. The backup lacks a key epoch, writes, removals and a mirror's revocation |
+| `restore-old-signer`, `restore-after-expiry` | A source signs a huge version with the backup's key; or the only current mirror restarts 310 s into the outage |
+| `restore-recovery` | All origin disks are lost, and a current backup is restored as a recovery |
+| `restore-drill` | A restore while the origin signs. Unless it is refused, a client reads from both |
+| `node-replacement` | A live or dead node is replaced, a minority of the others dies, and the first node rejoins with an empty disk |
+
+| Archive scenario | Before every origin disk is lost under load | Also lost |
+|---|---|---|
+| `archive-restore` | A key rotation after the base backup | Every mirror |
+| `archiver-kill` | The archiver is killed, and the key is rotated. Mirrors supply the rest | |
+| `archiver-pause` | The archiver is paused for 4 to 6 s. The operator confirms an older version | Every mirror |
+| `archiver-full-disk` | Its writes fail with EFBIG, and it catches up. The first restore finds a truncated segment, and must refuse | Every mirror |
+| `archiver-compaction` | It is paused until every node has deleted the next entry, and takes a new base | Every mirror |
+| `archive-random` | Any combination of these | |
+
+After such a restore, writers send their last 200 transactions again, and the scenario reads the audit trail, the company names and a takedown.
+
+A *directed step* waits for a fault to take effect. If one times out, the report names it and the run fails.
+
+| Mirror or client scenario | Fault |
+|---|---|
+| `every-behavior`, `all-mirrors-lie` | No mirror is honest: they have all behaviours at once, or the six that falsify answers |
+| `mirror-corruption`, `mirror-file-size-limit`, `mirror-clock` | A flipped bit in any file but the key; failing writes; clocks that are minutes or months off |
+| `mirror-kill`, `mirror-pause` | One process is killed twice with some disks wiped, or paused for 5 to 40 s |
+| `withheld-version` | All mirrors but one withhold versions from it, the origin dies, and they start to lie |
+| `overtaken-tab` | A tab asks a frozen mirror again after another tab has accepted a newer version |
+| `background-requests` | A client's only honest node is a partitioned origin node. Mirrors show newer versions to its probes, root comparisons and directory refreshes, but not to its lookups |
+| `client-sleep` | All mirrors freeze, and every wall clock advances 7 minutes while the clients sleep |
+| `slow-clock`, `rewound-clock` | An expired answer is replayed to a slow clock without a signer; or after a worker restart and a set-back, with a reachable origin |
+| `colluding-mirrors` | All but one of 40 or 1,400 mirrors replay one expired answer, and no origin node is reachable |
+| `paused-state-holder` | The state file's fault above. A mirror then replays a version from the pause |
+| `missed-recovery` | A client's only mirror keeps a stolen key for an hour after the recovery |
+| `missed-recovery-after-set-back` | The same with up to 40 such mirrors, and a clock that is set back by 10 of the 65 minutes, with or without a restart and a boot clock |
+| `recent-recovery` | 310 s after a recovery, the origin must reveal it despite 100 such mirrors, and another mirror without the origin |
+| `rewound-clock-within-boot` | An expired answer is replayed without a signer, after a set-back between two processes of one boot |
+| `undone-clock-steps` | Without a signer, the clock twice steps 200 s forward and back between processes. Every lookup must succeed |
+| `start-during-outage` | With every origin node down, a starting client must succeed with at most 5 time requests to mirrors, and 1 to each origin node |
+| `interrupted-mirror`, `hidden-honest-mirror` | The only honest mirror is busy, behind or refusing for 8 s; or is one of 1,400, and sheds its first request |
+| `busy-region`, `block-page` | Three quarters of the mirrors answer 503, and may get only a quarter of the attempts again; a proxy sends HTML for 8 s, after which lookups must leave the origin |
+
+| Shield scenario | Fault |
+|---|---|
+| `lying-shields`, `silent-shields` | Every shield falsifies answers, or stalls. Some devices have no other mirror that answers |
+| `shield-clock` | Their clocks are 10 minutes slow while an expired answer is replayed to a slow clock, and then 10 minutes fast |
+| `revoked-shield` | It stays in every configuration, and must not sign again after a clock step |
+| `stolen-shield-key` | An expired answer is replayed with a delegated time that agrees: by a stolen key, under a later or a self-signed delegation, by another key, or to a client that did not ask for one |
+| `outage-with-shields` | Every origin node is down. New and restarted clients must succeed, also on a clock that is an hour slow |
+| `recovery-with-shields`, `recovery-with-unreachable-shields` | All mirrors keep a stolen key. A shield must reveal the recovery after 310 s, or else the origin after an hour |
+
+### The workload
+
+| Participant | Purpose |
+|---|---|
+| Four ordered writers | Multi-company transactions with preconditions, overwrites and deletions. They retry unknown outcomes at once |
+| One writer per origin node | Keeps writing to that node whatever its state, and retries unknown outcomes only at the end |
+| Three browser tabs | Know every node, share a state file, and restart |
+| Three roaming clients | Take one version floor from mirror to mirror, with a quarter of the responses delayed by 1.5 s |
+| Clients with wrong clocks | Start without state, minutes or 400 days off, and then step their clock |
+| Confined clients | Know one random mirror, so they cannot avoid a faulty one. Some get forged roots, forged trust chains or replayed time proofs |
+| Three single-node clients | Know one random mirror or origin node, and must succeed if it is a witness |
+| A directory reader | Reads the whole directory from a random mirror, with the roaming clients' floor. Its one query holds up to 120 mirrors |
+| Probes | Record the root and the shards that each node serves, whether it proves the time, and the outcome journal |
+
+Every reader but that of the directory exists in both languages. Writers also repeat old, decided transactions. Each transaction leaves one record that nothing
+overwrites, and a final audit reads them all. The load is about 45 lookups per language and 20 transactions a second.
+
+### The checker
+
+| Promise | Violated when |
+|---|---|
+| `authentic` | An accepted root is not signed by its epoch's key, or a result or cursor differs from the replay, which recomputes the indexes too. A directory differs from its signed root or from the operator's changes. A client accepts a stolen key after an answer of a later epoch, or after a key-epoch check had to succeed |
+| `one_history` | A version has two signed roots, or a data root differs from the one recomputed from the replay |
+| `atomic` | An answer shows part of a transaction, or an acknowledged one had an unmet precondition |
+| `saved` | An answer or the audit lacks an acknowledged write, or its version was signed over 2 s after the acknowledgement. A restore from an archive loses a version that any node had served, or an entry of its audit trail |
+| `at_most_once` | A repeated transaction gets another outcome or version |
+| `refused` | An answer has a value of a refused transaction |
+| `removed` | An answer shows a record that was removed by its version, or by one that the client had returned |
+| `fresh` | An accepted root is over 300 s old, a root is dated after it was seen, or an honest node lacks a write after 60 s |
+| `monotonic` | A client accepts a version below one that it had returned before that response arrived |
+| `available` | A lookup fails despite a witness, or an expectation is not met |
+
+Availability is judged without latency limits, so a busy machine does not change the verdict.
+
+- A **witness** is a node that the client knew, and that answered every probe around the lookup, or its last 30 s, with a
+  root that the client could accept and that was fresh for 5 s more. It has the first half of that time to reach the client's floor. A mirror must not have misbehaved, and other such nodes must hold any shard that it lacks.
+- An **expectation** is a condition that the schedule waits 3 minutes for. During a minority's fault, writes
+  must succeed. After every scenario, each origin node must be ready, each node must serve a new write
+  to a real client, and each mirror must hold its shards again. No node may exit, except an origin node on a
+  disk error, and no honest mirror may be delisted. An unmet expectation ends the schedule.
+
+These results are no violation. The report counts all but the missing writes. A clock step is **observed** if a running client or a boot clock spans it.
+
+| Result | Only if |
+|---|---|
+| A stale answer | The client asked in vain for a proof within the last 305 s, and no origin node that it could reach gave any. Its clock was set back unobserved since its last proof; or it never had one, and a `Date` header guessed its error. That error explains the whole excess |
+| A stale answer of a device with shields | Its mirror had a shield's key with a delegation from before the expiry, and the device's evidence was slow by the whole excess |
+| A failure of such a device with a witness | That witness had no proof of the origin for it. It reached no shield's proof either, or its evidence was fast by the root's remaining life |
+| A failure with a witness | That witness had no time proof for the client. The device never had one, and its clock is over 4 s off; or its estimate of the present is slow, or is fast by the root's remaining life |
+| A failure without a witness | Always. A client with a forged floor has none until the recovery |
+| A failure of a client without any honest node | It is confined to one mirror with a 3 s timeout, or is a device whose nodes are all faulty |
+| An answer from a stolen key | The client has accepted no later epoch, and no check had to succeed 5 s earlier. See below |
+| A served version that a restore loses | The archiver was stopped, every mirror was lost, and the root was withheld until 4 s after the recovered version |
+| An acknowledged write that a restore loses | No node had served its version, or as above. It must then apply when it is sent again |
+| An answer that is not compared with the replay | A write to one of its companies stayed unknown to the end; its version was lost; or it is a directory answer with a cursor |
+| A write that is missing after 60 s | The answering node replays answers to that device, or was itself under a fault within the last 60 s; or the origin lost its majority, and no node served the write 60 s earlier |
+
+A key-epoch check must succeed at a lookup with a source of the recovery, one interval of true time after the recovery and after the last forged answer without that source.
+
+| Source | Interval |
+|---|---|
+| An honest, reachable shield serves the new epoch | 5 minutes. The other rows then do not apply; without such a shield, the last is 5 minutes longer |
+| Every other configured mirror is honest and serves the new epoch | 5 minutes |
+| A reachable origin node serves it | 3 s per configured mirror, or 5 minutes doubled for each answer but the first without a reachable origin majority. The larger applies, within 5 minutes and 1 hour |
+
+A device's estimate is the later of its wall clock and its last proof, carried forward with every clock step except an observed set-back.
+An undone step therefore excuses nothing, unless the client observed the set-back. It cannot follow that one: its clocks read exactly as
+after a suspension and a set-back, where following it would accept an expired root. A boot clock does not help, because it stops in a paused virtual machine.
+
+## Each mutant's last result, at `7a349fac`
+
+`tools/chaos/test-mutants` disables one guard at a time. Those with a `test` in `mutants.toml` must fail that test. Of the others, the checker reported all but those below the table: those marked † on builds shortly before
+release 0.5.0, `mirror-epoch-check` for release 0.6.0, those marked ‡ after it, and the others for release 0.4.0. Those marked * are disabled in each client.
+
+| The checker reports | When this guard is disabled |
+|---|---|
+| `authentic` | `root-signature`*, `trust-chain`*, `network-id`*, `key-epoch`*, `proof-hash`*, `pruned-subtree`*, `leaf-without-value`*, `leaf-order-and-surplus`*, `key-epoch-check`*†, `mirror-epoch-check`*, `shield-epoch-check`*‡, `check-without-shield-response`*‡, `restore-running-origin`† |
+| `one_history` | `vote-gate-term`, `vote-gate-append`, `vote-gate-candidacy`, `term-recheck`, `acknowledgement-expiry`‡, `stored-term` |
+| `atomic` | `whole-transaction` |
+| `saved` | `vote-gate-position`†, `restart-marker`†, `report-quorum`†, `unproven-reporter`†, `every-fsync`, `state-fsync`, `directory-fsync`, `wait-for-log-fsync`, `recovered-log-fsync`, `wait-for-signature`, `restore-version`‡, `archive-gate`‡, `archive-gap`‡ |
+| `at_most_once` | `deduplication`, `restore-outcomes`† |
+| `refused` | `stored-refusal`, `unknown-outcome-in-client`, `unknown-outcome-in-log`† |
+| `removed` | `restore-roll-forward`‡ |
+| `fresh` | `root-age`*, `future-root`*, `time-proof`*†, `time-nonce`*, `sleep-detection`*, `cluster-time`, `stored-proof`*†, `date-header`*†, `proof-after-restart`*†, `delegation-signature`*‡, `delegated-signature`*‡, `delegation-interval`*‡, `unrequested-delegation`*‡, `device-evidence`*‡, `delegated-as-evidence`*‡, `fallback-with-shields`*‡ |
+| `monotonic` | `version-floor`*, `stored-floor`*, `shared-floor`*, `floor-at-acceptance`, `paused-writer`*† |
+| `available` | `recovery-voids-floor`*, `probe-floor`*, `refresh-floor`*, `log-recovery`†, `checkpoint-fsync`, `term-file-repair`, `restore-key-epoch`† |
+
+No scenario exposes `election-recount` or `flush-before-reply` any more; `RatisGuardsTest` catches both on a stub of Ratis. The TypeScript forms of `paused-writer` and `key-epoch-check` survived
+their last run, on a busy machine.
+`stored-term` is redundant, and is reported only together with the restart marker. Java's `future-root` is listed as redundant with the time bound, but its last run reported it alone.
+`directory-fsync` disables the fsyncs after a new segment, a term file's rename and a truncation together. Only the first is exposed.

@@ -56,3 +56,23 @@ input as one choice per node of a real bucket.
 Jazzer installs an agent even when it only replays seeds, which takes about 20 s on a busy machine.
 Targets beside their parsers would pay that in seven modules. The `fuzz` module pays it once, and reaches
 package-private parsers by using their package names.
+
+## Fuzz targets and the differential test, at `7a349fac`
+
+| Area | Targets |
+|---|---|
+| Signed documents | Note, root, manifest, trust root, trust chain, time proof, keys |
+| Proofs | Answer, section, proof encoding, prunings that keep the hash |
+| Other protocol formats | Query, compressed block, delta, summary, host, URL, transactions, directory entry |
+| Feed and enrolment | Announcement, payloads, credential, query string, invitation, enrolment request |
+| Private lookups | Gateway key, Binary HTTP, encapsulation |
+| Revalidation and the page file | Fingerprints, difference, batch and its response; segment, block difference |
+| Repair | Requests and responses for ranges, the top tree and missing buckets |
+| Origin and files | Consensus messages, log entry, store page, a mirror's version file, client state file, JSON Lines, JSON bodies and settings |
+
+`DifferentialTest` (`scripts/test faults`) gives both verifiers 10,000 answers, 1,000 time proofs and
+21,000 hosts, and compares results and rejection reasons. It mutates bytes, zstd frames, proof trees and
+queries, and signs changed roots, proofs, trust roots and time notes again, so that checks behind the
+signature run too.
+`-Dfinchpost.differential.seed` selects other cases, and `-Dfinchpost.differential.cases` the number
+per kind of mutation.

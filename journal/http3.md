@@ -144,3 +144,12 @@ HTTP/2 with the kernel settings is the default. HTTP/3 stays behind `server.http
 
 The price is three round trips on a new connection, where the target is two, and a longer tail under loss, which the
 [tail probe](extension-lookup.md#lost-requests) shortens. Not measured: HTTP/3 on a fleet under load, the extension in Firefox, and the CPU per handshake.
+
+## Admission of HTTP/3, at `7a349fac`
+
+- A source address is unproven until its handshake completes. All handshakes therefore count as one client, at most 128
+  are pending, and there is no 0-RTT.
+- A connection is charged 48 KiB, 2 KiB per stream, and every byte of its requests. Any other received byte counts 32 times, also
+  during the handshake, because it may be a buffered fragment. Near its share of memory, a client is told to reconnect.
+- A connection has at most 100 concurrent requests.
+- The monthly count covers UDP payloads, retransmissions included.

@@ -44,3 +44,14 @@ The first version met the target with a factor of 2.7 to spare, so it was not tu
 
 The first lookup benchmark after an import showed 190 µs for a page that later took 115 µs. RocksDB's file
 writer drops what it writes from the page cache, so those were disk reads. The benchmark now reads the files first.
+
+## The import's limits, at `7a349fac`
+
+- Company names are normalised. A byte order mark, CRLF and blank lines are accepted.
+- If a company and key occur more than once, **the last line wins**; the duplicates are counted.
+- An error lists the invalid lines and their causes, and leaves no files. A line may have 1 MiB.
+- Work happens in `<store>.importing`, which is renamed at the end. The next import removes what a killed
+  one left.
+- Free disk needed: the size of the finished store, about 0.6 times the values, plus 3%.
+- It uses one worker per core and per 192 MiB of heap, up to 12. That heap suffices up to about 100 GB of
+  input; beyond it, a worker needs about 0.6 MiB more per GB.

@@ -70,3 +70,6 @@ We ran 400 lookups/s on one core, and shared it with six busy loops for 10 s fro
 |---|---|---|---|
 | Without the throttle | Failed | Failed | Failed, at 0.93 handshakes per lookup |
 | With it | Failed | 139 ms | 136 ms, at 0.14 handshakes per lookup |
+
+The limit of 10 ms was too tight for virtual machines. In [the second full run](full-fleet.md), load hosts that waited for the hypervisor fell seconds behind their schedule while a third of their time was idle,
+and the stall reports name the arrivals, not the threads. The limit is now 50 ms. That was not the whole cause: in the next run, such hosts still fell behind.

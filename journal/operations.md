@@ -55,3 +55,25 @@ skips only the check.
 `lookup` sent one batch of six companies at a time. With eight batches in flight, 600 companies took 6.5, 6.6 and 7.3 s instead of
 17.9, 18.3 and 19.6 s, alternately. `write` waits for a signed version after each 6 MiB, to keep the file's order. The optimising
 compiler did not help it (32 s), and it is unchanged.
+
+## The dashboard's sources, forks and logging, at `7a349fac`
+
+| Panel | Source |
+|---|---|
+| Signing age | The newest verified root of any node, by your clock. It includes the root delay and the 2 s poll, so a few seconds are normal |
+| Origin nodes, egress | Each node's `/v1/status` and `/metrics`. Egress is HTTP traffic, the dashboard's own included, without Raft |
+| Version spread | Each mirror's verified `/v1/root`, against the origin's version when the poll began. Polls are 10 s apart |
+| Lookups, p99, local and origin's share, software | The metrics of the origin nodes and of every mirror that is not delisted, over one poll interval. Mirrors report them unsigned, so a liar can distort them. The p99 is the upper bound of a histogram bucket, and excludes the network to the client |
+| Shard coverage | Healthy mirrors per region to which the directory assigns the shard. A mirror may still be downloading it |
+
+Every node remembers the signed headers of its last 1,024 versions. It compares them with the roots that peers announce, that
+clients which are ahead of it supply, and that audits return, and a mirror checks that each manifest continues the previous one.
+On a conflict it logs "The history has forked" with both sides, sets `finchpost_fork_detected` to 1, and reports `fork` in its
+status. It keeps serving, and offers the two signed notes at `GET /v1/fork-evidence`.
+
+Each audit fetches a mirror's evidence. If both signatures verify and the notes conflict, the origin's leader raises the alert too, so the
+dashboard and `origin status` show a fork that only a mirror saw. A mirror cannot cause a false alarm. A key recovery ends the alert on every node.
+A restart ends it on one node, but the leader raises it again while an audited mirror has evidence.
+
+Messages go to standard error, and never include a lookup. A node buffers 1 MiB of them for a reader that stalls, and drops the rest.
+A node that cannot start a thread, as at a task limit, exits with "Saw java.lang.OutOfMemoryError", so that its supervisor restarts it.

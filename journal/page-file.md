@@ -12,7 +12,7 @@ The plan has three steps:
 2. **Refresh-ahead.** Between a version's data and its root, a mirror revalidates its frequently read sections, in one batch per shard.
 3. **One page file**, admitted by read frequency and kept across restarts, in place of the cache tiers and heavy-load mode.
 
-[mirror.md](../docs/mirror.md) describes all three. Steps 1 and 2 were built first, on the earlier heap cache.
+[mirror.md](../docs/design/mirror.md) describes all three. Steps 1 and 2 were built first, on the earlier heap cache.
 
 ## Steps 1 and 2 on the heap cache
 
@@ -158,3 +158,44 @@ Calculated from the profiles and not built:
 - **Whole answers kept for one version:** about 2%, because the popular entries are the ones already in the CPU's caches.
 - **zstd level 1 for full pages:** 3.5%, for 4% more bytes on the volunteers' uplinks.
 - **Hand-written HTTP/2 frames:** about a sixth, by the earlier prototype, which had no flow control or limits. Even that would give only 0.7x nginx.
+
+## The cache's rules, at `7a349fac`
+
+Concurrent misses share one load, so a popular company costs its holders at most one section per mirror
+per change. Requests wait for at most 1,024 sections in all, or about 64 while store reads queue for more
+than 200 ms. One client address gets about 80% of that; further misses get 429.
+
+| Cache entry | Holds | Valid until an edit to |
+|---|---|---|
+| Bucket outline | A stored bucket's trie down to its companies. It answers every absence in the bucket, and every score of up to 160 bytes | The bucket |
+| Slice outline | The same, in a bucket of over 32 companies, for those whose hashes share 24 bits. The rest of the bucket is pruned | The bucket |
+| Partition proof | One company's part of a stored section, compressed. An edit that leaves its reviews unchanged does not recompress them | That company |
+| Whole section | A forwarded or directory section, one that spans companies, or one from a slice of too many companies | The bucket |
+
+An outdated outline or partition proof is rebuilt from its unchanged parts, so a new review costs one value read.
+A company of up to 20 reviews that has no entry is rebuilt from its values and checked against the outline, without a page read.
+
+| Property | Rule |
+|---|---|
+| Size | `disk_cache_bytes`: 3 GiB by default, 1 GiB on an origin node. Within a second it shrinks to keep the data directory and the store's compaction reserve within 85% of the quota, and to leave as much free disk as it takes. It never displaces a shard |
+| Admission | Every entry while there is space; afterwards, keys with three recent reads. An entry above 500 KiB or a segment's size is not written |
+| Retention | An entry that is read in the last third of its segment's lifetime is appended again, if it is still current |
+| Edits | A forwarded section of 1 KiB or more is appended as a difference from its previous state, and whole again after 32 differences. A key's last six states are readable |
+| Deferred updates | While the write budget is low, those differences stay on the heap, within another `cache_bytes`. The key that was updated least recently is written when they are full, so one that changes in every version costs no writes |
+| Writes | One file size at the start, then at most 14 GB a day plus 256 B per requested section: 20 GB a day at a small mirror's peak. Updates that cannot be deferred come first, then new forwarded sections, then entries of held buckets |
+| Reads | An event loop copies a whole entry that is in the operating system's page cache. Anything else is read on a disk thread |
+| Heap | 24 MiB for the index and the read counts of 2^20 keys, in proportion less below 2 GiB. A buffer of `cache_bytes` holds the most read entries that are stored as differences or were not written, and half as much again their newest rebuilt states |
+| Erasure | A segment is deleted at an age of 23 hours, or at the next start if the node is stopped then. Only an entry that is still current and read outlives its segment. A forced purge deletes every segment from before its version. A node's purged version is at most the `oldest_version` of its oldest segment |
+| Faults | Every read checks a checksum, the key and the subtree's hash. A damaged, truncated or foreign segment, an I/O error and a full disk cause only misses. The directory can be deleted while the node is stopped |
+| Start | The node serves at once, and indexes the segments in the background, newest first. It deletes files of any other format |
+
+| Limit | Value |
+|---|---|
+| Batches | One per shard and version, of up to 32 sections, to one connected holder. It is not hedged or repeated, and never goes to the origin. Its traffic class `refresh` is shed before lookups |
+| Rate | Two sections for each repeated read, of which about 512 can be saved. So an edit burst lowers the local share, and adds no requests beyond that |
+| Sub-queries | Those of up to three ranges, such as the extension's: the score, a page and its counts. Read counts halve after four reads per key of the index: 9 hours at peak |
+| With `monthly_traffic_gb` | The mirror serves batches but sends none, since they save time and cost bytes |
+
+`POST /v1/sections` waits up to 700 ms for `version`, and returns one result per entry: a section, a difference, or no bytes if the holder
+lacks it or the response would exceed 128 KiB. An invalid result counts as a forgery. After any other failure, such as the 404 of release 0.4.0,
+the holder gets no batch for 1 s, doubling to a minute, and remains a source for everything else.

@@ -73,3 +73,55 @@ Waiting for the previous batch, or for a timer, would add to the wait of exactly
 A token bucket adds nothing below its rate and bounds the origin's load above it. The rate is a fleet-wide
 20,000 batches a second divided by the number of mirrors: 14 each at 1,400 mirrors, against an expected 2.7 new
 clients a second.
+
+## Versions and forwarding, at `7a349fac`
+
+`Replica` keeps up to 32 versions' top trees and store snapshots, within a share of the heap. A version is **published** when its
+data is applied, which makes it readable by other nodes, and **activated** when its signed root arrives,
+which makes it readable by clients. A lookup pins the newest active version.
+
+A full mirror prefers the newest active version that is **complete** in its store, if `min_version` allows it, and reports
+that one in `/v1/root`. So late deltas can make its answers older, but it needs no other node for them.
+A version is served for at most 25 s after a later one was activated. After a gap, that time counts from the older version's timestamp.
+The one exception is a lookup that no later version can answer: a full mirror gives it the last complete version, until that expires.
+
+For a restore, a full mirror keeps its last complete version beyond the window, and a partial mirror the manifest and top tree of its most outdated shard. Only repair requests can read it.
+A purge, a store failure or the heap budget releases it, and so does a restart after which the mirror follows a peer.
+Once a full mirror has stored later changes of only some buckets, an undo log keeps that version through restarts, within its limits.
+A partial mirror keeps only the newest stored state of each shard. So after a loss of the origin, restore before you restart mirrors.
+
+| Situation | Response |
+|---|---|
+| No root, or the root is 300 s old by the wall clock or by the time since publication | 429 |
+| Behind `min_version`, and the request has no `root` | 409 at once |
+| Behind, and `root` is valid for a published version | That version is activated and served |
+| Behind, and `root` is valid for one of the next two versions | Waits up to 200 ms for it, then 409 |
+| `root` is forged, or has a second signature line | 400 |
+| No source has a bucket of the pinned version | The newest older version, down to `min_version`, that is within those 25 s, and in which that bucket differs and can be had; otherwise a full mirror's last complete version, if fresh and allowed; otherwise 429 |
+
+### Memory
+
+What a node retains of recent versions is bounded in bytes, so a high write rate shortens its history. A mirror then lags or repairs.
+
+| Retained | Bound |
+|---|---|
+| Top trees besides the newest | 30% of the heap, counting shared nodes once. The active version goes first, then the newest complete one, then those that await roots. A served version goes after those once it is 25 s old and a later root is known. All others get at most 12.5% |
+| Feed payloads | 32 MiB on a mirror |
+| A mirror's open transaction | 8,192 mutations, or a sixteenth of the heap. A larger delta takes several commits |
+| Keys that repair must skip | 524,288 fingerprints. A repair step that began before the oldest is repeated |
+
+**Choosing holders.** A mirror orders each shard's assigned mirrors by weighted rendezvous hashing, own
+region first. It keeps three holders per shard connected, by requesting `/v1/shards` every 45 s, and more often after a change or a failure of its own.
+Each second, it sends two such background probes, plus one for each that has just found a ready holder, up to 16.
+It uses other regions when its own has fewer than two. It tries the first eight candidates and, while
+none is usable, four more every 15 s (every 0.5 s without the origin).
+A request goes to a random one of those whose latency is within a third of the best.
+
+**Hedging.** The next holder is asked when the current one fails, or passes its smoothed latency by three
+deviations (at least 5 ms). A holder that has not just returned two verified, timely sections is raced
+with another from the start. Losing requests run to their end, at most 2 s, so that faults are found
+without a client waiting. Up to six mirrors are asked, then a shield, then up to two origin nodes, then excluded holders.
+While no origin node is ready, up to 24 candidates are asked, unready ones last. If all fail, the search moves on by four,
+and unreachable nodes are probed again within 4 s.
+So that overload is not multiplied, hedges and all requests after a 429 or 503 have a budget: a quarter of the first
+requests, plus ten a second.

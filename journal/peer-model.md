@@ -39,3 +39,23 @@ sync thread too. Sync, the applier, the store's maintenance and repair steps now
 
 With each write-ahead-log write of one mirror delayed by 2.5 s, one run each: the feed of release 0.4.0 fell up to three versions behind, and its
 status took up to 2 s. Now the feed stays level and the status is immediate; only the served version trails.
+
+## Exclusions and timeouts, at `7a349fac`
+
+| A mirror's behaviour | It is excluded | For |
+|---|---|---|
+| Invalid data, such as a forgery or an HTML page. Logged as a warning | From everything | 10 minutes |
+| Timeout, lost connection, oversized body, withheld payload | From everything | 4 s, doubling to a minute. It does not double while no other node answers, and ends when an unreachable mirror returns |
+| Busy, behind, or without the data | From that service | The service's retry delay |
+| Unreachable, not ready, or more than 8 versions behind | As a holder | Until a probe shows otherwise |
+
+An origin node only ever gets the retry delay. **The origin is asked** once mirrors have supplied nothing for the service's
+timeout, plus a delay for each mirror that has the same need and a lower rank, 50 s at most. So a fleet with one need reaches the
+origin at a bounded rate, and the first mirrors supply the others.
+
+| Service | Retry delay, doubling | Origin timeout | Delay per rank | Rank |
+|---|---|---|---|---|
+| Sections and time proofs | 0.2 to 2 s | 0.75 s; none if no holder remains | | |
+| Feed | 10 to 60 s | 0.4 s | 50 ms | Random among the topic's followers, at most 400; 0 if only the origin helped last time |
+| Repair | 0.2 to 2 s | 8 s | 0.5 s | A shared order of the region's holders |
+| A top tree that no known mirror has | 0.2 to 2 s | None | Three transfer times: 25 s at full size | Random among the mirrors that are seen waiting |

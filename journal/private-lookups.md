@@ -2,7 +2,7 @@
 
 **Problem.** Every volunteer sees a shopper's address and shop. The targets for hiding one from the other: a private score's p99 at most 45 ms above a direct score's,
 under half the volunteers' bytes of a direct page, and no cost for direct lookups. One more regional round trip is 30 ms, which is the limit.
-[docs/private-lookups.md](../docs/private-lookups.md) has the design, and [its figures](../docs/performance/private.md) have the method.
+[docs/design/private-lookups.md](../docs/design/private-lookups.md) has the design, and [its figures](../docs/performance/private.md) have the method.
 
 ## Where the time went
 
@@ -40,3 +40,45 @@ What remains is the holder's hop. Choosing the gateway by shard would remove it,
 ## A wrong guess
 
 The first run reported 2,027 wrong answers. The tracer did not pass on its clients' filter, so the checker expected reviews in lookups of scores.
+
+## Choosing the pair, and limits at a mirror, at `7a349fac`
+
+1. The selection policy picks the relay as it picks any node, with `nearby_millis` and `min_hedge_millis` doubled.
+2. The relay's gateways are the eight active mirrors with the lowest `SHA-256("DAY/RELAY_ID/GATEWAY_ID")`, those of its region first. `DAY` counts days since 1970.
+3. The client keeps those that have a key and another operator, by `gateways` in `client.json`. If that has none, or the pair fails, it reads the signed entries from the relay, which costs a round trip.
+4. It uses one at random, for as long as that has no penalty in the health table.
+
+| Failure | Effect |
+|---|---|
+| The decrypted answer is forged, or says "busy" | The gateway gets the penalty, and the relay another gateway |
+| It is below the floor, twice | The relay gets another gateway |
+| The relay says "busy", or is silent | As for a direct lookup |
+| Anything else, such as status 424, a failed decryption or an expired root | Both get the penalty, so that a relay gains little by failing its gateways |
+
+Browsers omit `Content-Type: message/ohttp-req`, which would cost a CORS preflight.
+
+A relay contacts only online mirrors of the signed directory, and copies no header. It admits requests in the class `client`, and a gateway in `forwarded`.
+Both count against the uplink, memory and monthly caps. At most 1,024 relayed requests are pending, shared fairly among addresses, for up to 4 s each.
+While clients use it, a relay stays connected to its eight gateways. The metrics are `finchpost_relayed_lookups_total` and `finchpost_gateway_lookups_total`.
+
+## The first measurement
+
+`bench private` runs direct pages, direct scores and [private scores](../docs/design/private-lookups.md) in turn on the fleet of [`bench network`](../docs/performance/network.md), with its faults and modelled browsers. A score is the badge's query.
+Volunteers' bytes are all that the honest mirrors send, to clients and to each other, per lookup.
+
+```sh
+./finchpost bench private --json --mirrors 60 --regions 3 --origins 3 --shields 3 --rate 400 --clients 800 --records 30000 --mirror-coverage 0.25 --warmup 25 --duration 20 --seed 1
+```
+
+One run on a busy machine. No answer was wrong, and no lookup failed.
+
+| Figure | Direct | Private | Target |
+|---|---|---|---|
+| A score's p50; p99 | 63; 131 ms | 66; 163 ms | 45 ms more at p99 |
+| Volunteers' bytes: a direct page, a private score | 15.4 KB | 7.2 KB, or 0.47 | 0.5 |
+| The same without the feed's 1.4 KB | 14.0 KB | 5.8 KB, or 0.41 | |
+
+Other load disturbed this run's pages. Against the 14.25 KB of an earlier run, the ratio is **0.50**, or 0.45 without the feed.
+A run with 160 mirrors in 8 regions was invalid, because the generator stalled. An idle machine, the peak and packet loss are not measured.
+
+On loopback and a busy machine, Chromium's extension takes 22 to 27 ms for a private score and 17 to 18 ms for a direct one (three medians of 60).

@@ -14,7 +14,7 @@ Current figures are in [docs/performance/network.md](../docs/performance/network
 | `tc netem` | The kernel of our machines lacks it |
 | A relay behind a TUN device, in a network namespace | Chosen: the kernel's own TCP runs on both ends, for any program |
 
-The relay (`com.finchpost.harness.network`; usage in [docs/testing.md](../docs/testing.md#emulated-networks)) works like this:
+The relay (`com.finchpost.harness.network`; usage in [docs/guides/testing.md](../docs/guides/testing.md#emulated-networks)) works like this:
 
 - All hosts are local addresses of one namespace. Routing rules send a packet to the device first, unless it came from there.
   The region is part of the address, so the relay keeps no state per connection.
@@ -70,3 +70,25 @@ The `baseline` tag had a p99 of 486 to 586 ms on a quiet host; [baseline.md](bas
 | Warm | 30 ms | 60 ms | 63 ms |
 | Cold | 90 ms | 120 ms | 126 ms |
 | New, with an origin node in the region; without | 120 ms; 240 ms | The same | 130 to 131 ms |
+
+## The emulated links and the generated data, at `7a349fac`
+
+This runs a command in a new network namespace, where a relay delays and drops the packets of the kernel's own TCP
+(CUBIC) and UDP at an MTU of 1,500. The fleet benchmarks start one by themselves. It needs `unshare`, `ip`, `sysctl`
+and access to `/dev/net/tun`, and either root or unprivileged user namespaces.
+
+- Every address `10.R.x.y` is local, and lies in region `R - 1`. Round trips are 30 ms inside a region and 150 ms between regions.
+- A socket that binds no source address lies in `--default-region`. Without that option its packets bypass the relay, as
+  loopback traffic always does. So the fleet benchmarks' writes and probes have no delay. Their Raft nodes listen on port 9999, which such a socket reaches from a region of its own.
+- `cluster up` gives each node its own address there, and TLS with a 3.4 KB certificate.
+- `$FINCHPOST_LINK_CONDITIONS` names a JSON file with the current `round_trips`, `loss_percent`, `block_udp` and
+  `unreachable_hosts`. Replace it atomically to change the links within 50 ms.
+- At its end, the relay prints how many packets it delivered late. With many, the machine was too busy for the measurement.
+
+Emulated delay applies below TLS to the connections that nodes and the load generator open, and includes
+the TCP handshake. It does not apply to Raft traffic, and it models neither loss nor congestion windows.
+
+`finchpost generate` is a pure function of its seed and record count, so the load generator checks
+answers without storing the data. A tenth of the records are scores. Reviews per company fall as
+rank^-0.85 (about a million for the first of 60M records), and their sizes are log-normal, for a mean
+of 1.3 KB per record. A page compresses to 0.46 with zstd level 3, as informal English does.

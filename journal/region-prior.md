@@ -52,4 +52,9 @@ It includes `probe_width=256` and `cold_width=3`, which were not measured apart.
 A prototype in the simulator had predicted 194 ms. The run of 246 ms was not traced. It had the most new clients, 2.2%, and the p99 lies on a step of their distribution.
 
 **What is left.** 85 to 88% of the slowest 1% now wait for a time proof, which a mirror relays to the origin, and only 20 to 28% end in another region.
-That relay is what [shields](../docs/shields.md) remove.
+That relay is what [shields](../docs/guides/shields.md) remove.
+
+## The zone's source, at `7a349fac`
+
+The libraries and `finchpost lookup` read the system's zone, unless `ClientBuilder.timeZone` or the option `readTimeZone` replaces it. A zone's coordinates are those of its principal city
+in the IANA time zone database; `scripts/generate-time-zones` updates both clients' tables.

@@ -196,3 +196,148 @@ unready holders end at once, so all turns come in the first pass. On a slow one 
 A timeout that has expired now counts for the following shards: 12 shards in 30 s. The remainder was a second timeout, after mirrors
 exchanged what each had fetched from the origin. That no longer counts as progress while no holder is ready, except in a new fleet. The first
 version never cleared the expired timeout, so every later repair would have gone to the origin without waiting; review found that.
+
+## The rules of steps, sources and saved state, at `7a349fac`
+
+| Cause | How it becomes a differing bucket |
+|---|---|
+| Empty disk, time offline, crash | Each start, and each gap in the feed, brings the top tree and directory up to date |
+| Missed delta | Sync has skipped the delta. A ready shard is not repaired while a delta is merely late |
+| Changed quota or assignment | A new shard's buckets are empty. A removed shard's records are deleted |
+| Bit rot | The store checks every read, and a scrub reads every record once a day. Damaged files are dropped with their buckets, while versions continue |
+| Store is too corrupt to open, or has another format or `bucket_bits` | It is replaced by an empty one |
+| Store cannot be written, as on a full disk | Versions are still published, with the directory in memory; the unwritten buckets differ. A store that cannot be opened at the start counts as empty until it can |
+
+3. **Buckets,** shard by shard; the next shard starts as soon as all steps of the earlier ones have. A step covers up to 256 buckets from a random position, or a key interval of up to 4,096 local
+   records of a large bucket. The mirror sends fingerprints of what it has, and receives a proof that
+   contains only the other records. For an interval of more than 24 records, it first asks which subtrees
+   of up to 128, then 8, records match, and sends single records' fingerprints only for the rest.
+   A bucket that exceeds one step is divided into up to 16 key intervals, which are repaired in parallel.
+
+A shard is **ready**, and advertised in `/v1/shards`, once a pass has left no difference but late deltas. It stops being ready if
+more than 1% of its buckets need repair.
+
+Steps go to the least loaded of up to four ready holders, own region first. A source gets two steps at a time; each verified
+step of at least 128 KiB adds one, and any other outcome halves the number. Requests have size
+limits and deadlines of 3 to 9 s, and faulty sources get the same exclusions as in
+forwarding. If all four are busy, further ones are used, except those that had a slow step in the last minute.
+
+While fewer than four are ready, or all are busy, a mirror also uses **unready holders**: up to eight in its region and
+three elsewhere. Such a step first asks which buckets the source lacks. So the holders of a new fleet supply each other.
+
+| The origin supplies | When |
+|---|---|
+| A whole shard | The mirror had no older copy and no holder was ready when the repair began, and the mirror is its region's first reachable holder in an order that all share, the **rank**. Steps beyond four go to the origin only if no mirror takes them |
+| The last 1/1,024 of a shard's buckets | The same, at any rank. These are the largest buckets, which mirrors pass on only whole |
+| Half of the steps, until mirrors make progress again | The origin is due: no progress for 8 s plus 0.5 s per rank |
+
+**Progress** is 256 KiB of verified steps with mirrors, so an occasional small step does not restart that timeout.
+All shards share it. Once it has expired, a returning mirror uses the origin until a holder is ready.
+
+A top tree can be passed on only when it is complete. While no known mirror has it, a mirror waits for its turn among the
+reachable mirrors that are also waiting, and so not at all if it is alone.
+
+A node serves one repair request per processor at a time, at most four, even when its root has expired. Waiting clients take turns,
+and a request that has not started within 1 s gets 503. Buckets are in its lowest
+traffic class, which keeps a share under overload. The top tree and directory rank with clients' lookups, because a returning
+mirror needs them before it can take any load.
+
+Twice a second, a mirror saves its served root and that version's top tree in `top-tree` in its data directory, so a
+restart fetches only the hashes that changed. Appends are not fsynced, so a power loss can drop the last versions.
+The mirror uses the last record whose hashes yield its root, and ignores a file without one. The file is rewritten once its records exceed the bucket hashes, but at 8 MiB at the earliest and 64 MiB at the latest.
+A rewrite overwrites the file's blocks, so a full disk does not damage it, unless the file system is copy-on-write.
+It drops the records only after the bucket hashes include their changes and are fsynced, so a kill or a power loss leaves a saved version.
+
+It also saves its newest applied manifest, by overwriting the start of `manifest`. If the origin
+is lost, no root follows that manifest, and a restore needs it for the last acknowledged writes. While no version has a root,
+as just after a key recovery, that manifest also goes into `top-tree`.
+
+For a shard whose deltas are late, the file also has the newest version that equals the stored shard, because a restore may be able to complete no later one.
+A restarted mirror publishes the saved versions again. If it finds a peer, it publishes only those within 32 versions of the peer's.
+Otherwise, if a saved version is fresh, it forwards lookups to the holders in its stored directory.
+
+Before a commit makes a full mirror's store incomplete, the mirror creates `undo-log` in its data directory, and appends each record that
+it replaces from then on. After a restart, it answers repair requests for its last complete version by undoing a bucket's entries in memory, if that yields
+the signed hash. Lookups never read the file. It is not fsynced, so a power loss can make it useless. A version that has all its deltas, but takes several commits, is not logged.
+
+The file is deleted:
+
+- when the store is complete again, or drops a shard;
+- when its version is 23 hours old, or a later one requests a purge. Until then, the mirror reports no later version as purged;
+- at 64 MiB or 1/32 of the disk quota, or once 85% of the quota is reserved without the page file;
+- when it cannot be written, or does not yield its manifest's data root at the start.
+
+A bucket is not served if:
+
+- its entries, with 384 bytes more for each, exceed 16 MiB. That is about 11,000 removed or overwritten values of 1,000 bytes;
+- its reverted records and twice its loaded pages exceed 48 MiB. Scattered edits load most pages, so the company's size decides: with every 20th review deleted,
+  80,000 reviews of 150 bytes fit, and 200,000 do not. Only one request at a time may exceed 16 MiB, and the others that need as much wait.
+
+A restore then needs another source for that bucket, and the mirror logs `Cannot serve version` at the first such request.
+
+- A source can slow a step down to its deadline while sending valid data. It then occupies an equal share of
+  the steps at most, unless the other sources are at their limits.
+- Faulty holders can slow a mirror to 256 KiB per 8 s until it finds a fast one; it tries four more every 15 s. It forwards lookups meanwhile.
+- A large bucket is passed on only when it is complete.
+- The progress inside a large bucket is kept in memory. After a restart the copied part is compared again,
+  but not transferred again.
+- A mirror that serves its saved root lacks the buckets that changed in the two or so versions which it had stored beyond that root.
+  After a power loss, the store and the root can differ by all versions that the kernel had not written back.
+  It serves no root after a peer has shown it a manifest, until it has that version's top tree.
+- A restart keeps one state of each shard, and a partial mirror stores each delta when it arrives. So if the origin is lost while no holder has some delta of a version, and
+  every holder of another shard has stored that version and restarts, a restore may be able to complete no version since the backup.
+- While its store cannot be opened, a mirror forwards every lookup, and serves no directory pages.
+- To start on a read-only disk, a mirror needs the `lock` file of an earlier start.
+
+## Measurements of release 0.4.0 and later
+
+### A day offline
+
+`finchpost bench repair` starts a fleet with TLS, emulated round trips, 20% of the mirrors offline and 10% of
+the rest faulty. It stops another fifth of the fleet, writes 0.43 edits per record (a day at full size), and
+restarts those mirrors together under read and write load. Most restart inside a running JVM, so times exclude
+its start-up. Bytes are request and response bodies, top tree and directory included.
+
+```
+./finchpost bench repair --origins 3 --mirrors 50 --regions 2 --mirror-coverage 0.25 --records 200000 \
+  --rate 100 --edit-rate 300 --warmup 40 --duration 50 --offline 150 --seed 1
+```
+
+It takes 6 minutes. Each mirror holds a quarter of the data, and uplinks are not capped.
+The figures are from two runs on 8 cores of a busy machine, whose load average reached 120. The twin's root must expire first, so its row is from an earlier run with
+`--offline 290`, 12 full mirrors and 5,000 records.
+
+| | Target | Measured |
+|---|---|---|
+| Returning mirrors; bytes moved by each | | 10; 7.7 to 7.8 MB |
+| Wrong answers; answers from old data | 0 | 0; 0 |
+| Successful lookups; their p99 wait | 99.99% | All 10,166; 4.3 to 4.9 s |
+| First fresh answer, median and slowest | 30 s | 4 to 19 s, **29 to 31 s** |
+| Repair complete, median and slowest | | 52 to 60 s, 55 to 62 s |
+| Bytes against the changed records | 1.2x | 0.42 to 0.43x |
+| ... against the same records in zstd | | 1.16 to 1.18x |
+| Origin's share of those bytes | 1% | **9%** |
+| Twin with the expired root, asked by a new client with a correct clock, and with one a day slow | Rejected | Rejected by both |
+
+The 30 s target is missed when mirrors lack processor time: at a load average above 130, the slowest took 40 s.
+
+This dataset is 1/300 of the full size. Projection for a small mirror at full size: 42 MB for the
+top tree, about 9 s at 40 Mbit/s, before its first answer; then about 0.6 GB of records.
+
+### Shorter outages
+
+`experiments/repair-granularity/run 128,8`, with 233,472 records:
+
+| Edits per record | Outage at full size | Bytes against the changed records |
+|---|---|---|
+| 0.001 | 3 minutes | 1.03x |
+| 0.02 | 1 hour | 0.60x |
+| 0.43 | 1 day | 0.40x |
+
+### An empty disk
+
+One shard of 60M records, 2.2 GB on the wire, takes 507 CPU-seconds, in one run on a busy machine. On one core, that exceeds the 450 s of a 40 Mbit/s link. [Two fifths are compaction](seeding.md).
+
+`experiments/seeding/run-shard DIRECTORY FILE` starts 16 empty holders of one shard of 2M records (91 MB on the wire, a third of it in
+one busy bucket), in two regions, behind 40 Mbit/s uplinks. In one run at load average 15 to 29, all were ready after 27 to 42 s.
+They received 32 Mbit/s each until only the largest buckets remained. The origin sent 5.5 copies.

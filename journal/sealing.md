@@ -73,3 +73,36 @@ during both runs, so they show nothing, and neither setting was adopted.
   old disk was not enough, because disks fill together and the vote gate covers one at a time. It now skips a million terms, so it
   cannot have voted in the one that it resumes at. We also guessed that Ratis ignores a failed write of the membership, and wrote a
   guard; the test showed that Ratis stops by itself, and the guard went.
+
+## Sealing and the log format, at `7a349fac`
+
+The log has three main kinds of entry: a batch of transactions, a control command, and a **seal**. The leader proposes a seal
+with the cluster time once per `version_interval_millis`, also when idle. Every node that applies it turns the entries
+since the last seal into one version, and computes the same manifest, root and Ed25519 signatures. So nothing
+uncommitted is signed, and a replay signs the same bytes. A version is also sealed as soon as it has 16 MiB of transactions.
+So is a request of 4 MiB or 10,000 transactions, if it is the only such request on its node, up to three times a second.
+
+Each version is one commit of the store. A batch of 64 KiB or more is compressed in the log.
+
+A version's manifest, summary and deltas go to mirrors at once. Its root follows `root_delay_millis` later, or 24 versions
+later if that is sooner, and waits for the archive. The delay runs on each node's own timer, so a surviving node releases the last roots even if the
+quorum is lost meanwhile. If every node that has signed a version stops within that delay, the version becomes readable only when
+one of them restarts; until then clients read the previous ones, for at most 5 minutes.
+
+After a start, a node serves reads once it has applied an entry that was committed after that start. If it finds no majority for
+3 s and has proven its disk current, it serves its last version and offers that root to mirrors.
+
+Each timed seal carries the leader's latest version and the hash of its manifest, and the nodes compare their manifests twice a second.
+A node that sees a difference seals and releases nothing, refuses the write and admin APIs and gives up leadership, until a majority confirms its own history.
+Writes through it end as `unknown`. It exits with "this node's
+state has diverged" only if a majority shares another one, whichever node leads.
+
+### The log format
+
+The log format is replicated state, and selects the apply rules. The leader raises it by one once every member answers, in one round, that it can apply the next;
+a new or restored network starts with the latest. Below format 4, that of release 0.6.0, a node replays its log and signs versions, but answers writes and commands with status 503.
+Format 5 adds the review indexes, shields and the archiver's credential. `GET /v1/admin/log-format` returns the current one.
+
+An annotation holds a transaction's reason and company names. From annotations each node derives three tables in the store's metadata,
+which is not signed but is part of checkpoints and backups: names by hash, the audit trail and removed keys.
+A batch without annotations applies as it always did.

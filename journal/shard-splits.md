@@ -53,3 +53,36 @@ holder, and a mirror no shard. At this size the largest company probably exceeds
 | The origin's feed; its share of 78 MB of repair | 5.8 copies; 7% |
 
 That is 1/2,000 of the real data, with quotas that are declared but not enforced. One holder is no margin: 72 honest mirrors shared 64 shards, where a real fleet has about a thousand.
+
+## When a split starts, at `7a349fac`
+
+When a shard exceeds `max_shard_bytes` for three audit intervals, the origin doubles the number of shards, up to 512. Each mirror keeps both
+halves and downloads nothing; it gives one up when they outgrow its quota. A split cannot be undone.
+Over 128 shards need log format 5, and count mirrors of 0.6.0 as outdated.
+
+Overwritten and deleted data does not count. An origin node scans its store for the live size once a shard's files exceed the limit or would cost a
+mirror a shard, which takes one core. It then scans each 1/512 of the key space again when a sixteenth of it has changed, with a tenth of one.
+The leader also scans the shards concerned again before it requests a split or reduces a mirror's assignment.
+An enrolment does not wait for a first scan, so a new mirror can get too few shards. The leader scans once a partial mirror is online,
+and adds shards if the mirror can then hold all of them, or twice as much. A lower quota can likewise take effect only after the leader's scan;
+the mirror drops shards by itself meanwhile.
+
+No split divides a company. A shard therefore causes one only if it has over half of `max_shard_bytes` outside its largest 1/512 of
+the key space. A shard that one company keeps above the limit goes to the mirrors whose quota it fits.
+
+```
+finchpost admin shards status        # sizes, what a split waits for, and whom to contact
+finchpost admin shards split 32      # --force does not wait for mirrors
+finchpost admin shards cancel-split
+```
+
+Every origin node must run this release. An online mirror is **outdated** until it confirms that it follows splits.
+
+| Outdated mirrors | The split happens |
+|---|---|
+| None | Within one audit interval |
+| Of one operator, or of at most a quarter of the operators | 3 days after the request |
+| Any | When the largest shard reaches 1.4 times `max_shard_bytes`, just before small mirrors would lose it |
+
+The gauges are `finchpost_origin_shards`, `finchpost_origin_split_pending` and `finchpost_origin_shard_size_ratio`.
+A restore keeps the shards of the version that it recovers, and drops a pending request.

@@ -2,12 +2,12 @@
 
 ## Problem
 
-Every time proof ended at an origin node. With the [region prior](../docs/client.md#region-prior) in place, 87 to 90% of the slowest 1% of lookups waited for one: a new client's
+Every time proof ended at an origin node. With the [region prior](../docs/design/selection.md#region-prior) in place, 87 to 90% of the slowest 1% of lookups waited for one: a new client's
 nonce went to a mirror, and from there 150 ms to another region. With the origin down, a new client waited 6 s to learn that nobody signs. And the origin's requests grew
 with the clients, since 1,400 mirrors may send 20,000 batches a second.
 
 The roofline is 120 ms: three round trips of 30 ms for a cold lookup, and one more inside the region for whatever the mirror must fetch. So the signer must be in the region.
-The design follows Roughtime's delegation; [docs/shields.md](../docs/shields.md) has its invariants.
+The design follows Roughtime's delegation; [docs/guides/shields.md](../docs/guides/shields.md) has its invariants.
 
 ## The whole gain
 
@@ -66,3 +66,33 @@ Its gain for repair, seeding and the feed is not measured.
 - **Confirming for only 10 s after a renewal.** In an origin outage, every client would then ask every shield. Confirmation lasts for the holdover instead, and ends early when the origin shows a later epoch.
 - **Reusing the proof that relays form no cycle.** It assumed that a direct route ends at a signer. A shield that relays through a mirror which asks that shield breaks it, hence `relayed=1`.
 - **Shields after the requests for manifests alone** in the fallback queue. A test with 399 such volunteers starved the shield that could have supplied them.
+
+## Routes of a nonce, and supplying mirrors, at `7a349fac`
+
+| The request accepts | A mirror asks | A shield |
+|---|---|---|
+| A delegated proof | Up to three shields, nearest first; then the origin | Signs at once. If it cannot, it asks as a mirror does |
+| Only the origin's | The same, in separate batches | Relays to the origin |
+
+Further shields are asked as hedges, but the origin only when all have failed or after 0.75 s. A shield that sends a forged proof gets no nonce for 10 minutes.
+Without any signer, a mirror relays through a feed upstream. A mirror marks its request to a shield with `relayed=1`, and the shield
+passes a marked request to nobody but the origin, so routes have no cycle. While a mirror reaches a shield, it keeps no idle connection to the origin.
+
+| Need | A shield is asked |
+|---|---|
+| A section, or a repair step | When the region has fewer than two usable holders, and wherever the origin would be asked next |
+| An overdue feed topic | For up to 2 s, when the origin would be due. If the topic is still overdue, the origin follows at once |
+
+Shields take turns in the origin's slots like all holders, and prefer each other as upstreams. They go first in every mirror's subscriber table and in the origin's
+fallback queue, whose budget is unchanged, so the origin's egress is too.
+
+## Batch rates, at `7a349fac`
+
+with the same hedging, and verifies the proof. Without one it relays through a feed upstream. A token bucket decides when to batch: a nonce is sent at
+once if there is a token, and otherwise joins the batch that leaves with the next token.
+
+| Node | Burst | Sustained batches per second |
+|---|---|---|
+| Mirror | 8 | 20,000 per reachable shield, or for the origin, divided by the number of mirrors; at most 200 |
+| Shield, to the origin | 8 | 300 divided by the number of shields, at most 200 |
+| Origin node or shield | 8 | 1,000 signatures |

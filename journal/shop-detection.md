@@ -82,3 +82,15 @@ The lower bound is one pass of the browser's selector engine per query; the scri
 | 1 MB of empty strings as JSON-LD | 1 | 235, once per script text |
 
 The first version searched each microdata item for an offer, and took 3,770 ms on the nested products. It now queries the offers once.
+
+## The evidence, at `7a349fac`
+
+| Evidence | Counts |
+|---|---|
+| `og:type` is `product`; a control whose name, id or URL adds to the site's own cart | On any page |
+| A product with an offer, or an online store, in JSON-LD, microdata or RDFa; an Open Graph price; a header link such as `/pl/koszyk` or `/store/cart/show.php`; a button with a class such as `add-to-cart` | Once parsing has ended, unless the page declares itself an article. That needs both a product and a top-level cart |
+| Any other link to the site's own cart; a button labelled "Add to cart" in one of about 25 languages | Likewise, if the page also shows a price |
+
+An offer of anything but a product, and the marker of a shop platform, do not count. JSON-LD may have comments, raw line breaks and trailing commas.
+The check begins while the page is parsed, so the lookup overlaps its loading, and repeats when the page changes: the badge is removed from a page that stops being a shop.
+It reads at most 3,000 elements of each kind and a million characters of JSON-LD.

@@ -1,6 +1,6 @@
 # The client's time
 
-The rules are in [docs/time.md](../docs/time.md), and the origin's side in [cluster-time.md](cluster-time.md).
+The rules are in [docs/design/time.md](../docs/design/time.md), and the origin's side in [cluster-time.md](cluster-time.md).
 
 ## Problem
 
@@ -106,3 +106,92 @@ it waited for a paused holder without end (killed after 25 s; now 8 s for the wh
 | **Delete the other writers' temporary files, then read, then rename** | Chosen: a compare-and-swap on the unchanged file |
 
 Only the last was built. Both clients still take their old locks, to avoid conflicts and to exclude processes of 0.4.0.
+
+## Further rules of the clients and signers, at `7a349fac`
+
+1. **A proof counts only while a monotonic clock has covered all time since.** A restart, or a divergence of the wall and the monotonic clock by over 2 s (sleep, or a clock step), ends that.
+   So do 6 hours, and a root of a newer key epoch or over 10 s beyond the bound. The answer then waits for a new proof. A delegated proof over 2 s beyond the bound ends it for the origin's.
+2. **The origin's proof decides alone. A shield's never does.** With a delegated proof, the present is the later of it and the device's **evidence**:
+   the origin's last proof carried forward, or the wall clock if there is none, and at least every root seen, plus the time since.
+3. **Only the origin changes the evidence.** A delegated proof never reaches the disk. The origin's proof is fetched in the background, at consent and daily, with the key-epoch check.
+4. **An answer waits for the origin only in doubt:** when a delegated proof and the evidence disagree about its freshness, when a second mirror's root is stale too, or when a new delegated proof is behind the root.
+
+Drift is 100 ppm, and at most 60 s. Requests never reveal the device's time.
+
+A lookup without a valid proof carries the nonce, so the mirror relays it while it prepares the answer. A time search runs beside it, and renews a proof
+in the background from an age of 270 s. Requests share a nonce for up to 1 s. Only a forged proof is penalised.
+
+The search finds **no signer** only when some mirrors, every shield and every origin node have failed or been silent for 5 s. The client remembers that until a root is over 5 s
+newer than any before, the key epoch changes, the clocks diverge, it restarts, or 300 s have passed. Meanwhile it asks each node whose answer it cannot judge for a proof, and then for the origin's if a shield's does not suffice.
+If none comes, the lookup fails with the reason `clock`, and the error says what is wrong with the device clock.
+
+An extension's worker loses its monotonic clock at each restart. With the option `readExternalClocks`, the client ties its
+proofs to monotonic clocks that outlive the worker, such as those of open documents, and keeps them in
+`sessionStore`. A restarted worker that finds one of them again, in agreement with the wall clock, needs no request. The client waits up to
+5 s for the readings, and the Firefox extension up to 500 ms for a tab's.
+
+| Time since the proof | Allowance | A lookup |
+|---|---|---|
+| Up to 270 s | Up to 30 s | Needs no proof for a root of age up to 240 s |
+| Up to 22 minutes | Up to 150 s | Renews the proof in the background, and accepts a new root at once |
+| Longer | | Waits for a proof |
+
+If no signer answers, a clock that is ahead by more than the allowance, or a client without a fallback, still accepts a root that is fresh
+with the allowance. That ends 45 minutes after the proof, when the allowance reaches 300 s.
+
+On 64-bit Linux, the Java client also reads `CLOCK_MONOTONIC_RAW`, which no daemon slews. The time since a proof is at least that clock's, less 500 ppm,
+also in the fallback and in a later process of the same boot. The clock stops during sleep. It is read only if the JVM has granted native access to the library,
+which on the class path needs no option. Node and browsers have no such clock.
+
+The origin's proof is stored with the wall clock's reading, which cancels any constant error of that clock. The next one
+replaces it, and a key recovery voids it. A clock step that a running client sees is added to it. On Linux it is also
+stored with the boot id and `CLOCK_BOOTTIME`, so a step between two processes of one boot is seen too.
+
+Without shields, an origin outage leaves no signer, so that stored proof or a confirmed device clock then bounds the present alone, without a slew allowance. The fallback refuses a clock that it can see to be wrong:
+
+| The error says that the device clock | Cause |
+|---|---|
+| is ahead of or behind the `Date` header, or has none to confirm it | The device has had no proof, and its clock or the node's is wrong |
+| is slow | An authentic root or the stored proof is over 2 s later than the fallback's present: the clock was set back by an unknown time |
+| may be fast | The root is expired by the fallback's present, but not by the `Date` header. A slow clock that was corrected since the last proof looks the same |
+| may not be used | The client has shields, or its caller demands a stronger source |
+| is ahead of or behind the shield's time | They disagree about the root, and the origin is unreachable. No fallback overrides that |
+
+An origin node signs cluster time. Without a majority it **holds over** for 10 minutes: it signs its
+last cluster time plus the largest time elapsed on its wall, monotonic and raw clock, plus 500 ppm. If its wall clock was ahead, it adds
+what a slew of 10% can have removed from that lead. It refuses after a restart, and once
+those clocks have diverged by over 2 s. Versions are never dated that way. No time daemon slews the raw clock (`CLOCK_MONOTONIC_RAW`).
+Only if that clock loses over 500 ppm too do the proofs lag: a node that reaches no other has nothing to compare it with.
+
+A mirror relays nonces to a shield or the origin (mirror.md). If none signs, it relays through a feed
+upstream that has returned a proof. While it knows neither, it answers 429 "no signer" at once, and probes the origin and
+three upstreams every 2 s.
+
+A recovery is also adopted from any time proof of its epoch. It rejects the retired key at once, also while its write is pending or has failed.
+
+**With shields,** a check is one request every 5 minutes, to the shields in turn, on a connection that the shield then closes. A shield answers `/v1/confirmed-root` only
+while the origin confirms its key epoch. If it fails, the client asks all others.
+
+**If no shield answers, or there is none,** the client asks another mirror and a majority of the origin nodes, because a minority can have missed the recovery.
+If one of those origin nodes fails or takes over 1 s, it asks the others and a second mirror.
+
+| Node | Asked after the first lookup that comes |
+|---|---|
+| A mirror | 5 minutes after the last check |
+| The origin, after a success | One period later, which is 3 s per mirror in `client.json`: 5 minutes up to 100 mirrors, and 1 hour from 1,200. From 200 mirrors (300 with five origin nodes), a period's requests are spread over it, at most 30 minutes apart |
+| The origin, after a failure | 5 minutes later, doubling up to 1 hour |
+
+A new client checks at once. The timers are stored, and run on the faster of the wall clock and the monotonic or boot clock.
+
+No lookup waits for a check. `close` waits 1 s for a shield. If that was too short, the next process repeats the check and awaits its end, so that short-lived processes on a slow link
+still complete one. The daily proof gets no such repetition, so those processes may lack it. A check at the origin is always awaited: about 6 s if a node is silent, and at most 11 s, plus 10 s for silent shields.
+
+Symbolic links are resolved, also if their target is missing. A client checks the file against `client.json`, and refuses it by name:
+
+| The stored trust root is of | The file is used if |
+|---|---|
+| The configured key epoch | The two roots have the same text |
+| An earlier key epoch | A node's trust chain leads from it to the configured root |
+| A later key epoch | The configured offline keys have signed it, or a node's trust chain leads to it |
+
+The signatures of the stored trust root and floor are verified, so a damaged file fails the lookup and is never reset. Node's file also has a checksum.

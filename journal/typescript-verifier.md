@@ -1,6 +1,6 @@
 # A second verifier, in TypeScript
 
-**Problem.** The browser needs its own verifier. Writing it from `docs/protocol.md` alone, without reading
+**Problem.** The browser needs its own verifier. Writing it from `docs/formats/protocol.md` alone, without reading
 the Java code, also tests the document.
 
 ## Where the two disagreed

@@ -40,3 +40,34 @@ The condition on CPU time corrects that, and `CarrierOverload` tests it.
 A deadlock still costs at least 1 s: the test program took 1.9 to 4.0 s, start-up included. One that pins over 1,024 further threads would not be resolved, but we could not produce it:
 with 3,000 waiting threads on one carrier, and 5,000 on 64, the program ended within 4 s (one run each). The watchdog recognises carriers by the name of a JDK class;
 `CarrierWatchdogTest` fails if a JDK changes it.
+
+## Every thread, at `7a349fac`
+
+An event loop never blocks, and most waiting is done on virtual threads. Store writes, lookups' store reads and DNS use platform
+threads, because native code pins a virtual thread's carrier and a one-core mirror has only one. So do Raft and signing, which a
+flood of lookups must not delay. `ID` is the node's id.
+
+| Process | Thread | Count | Work |
+|---|---|---|---|
+| Any | `event-loop-*` | One per processor; one in a Java client | Sockets, TLS, admission control, timers and cached lookups |
+| | `resolver-*` | Up to 32 | DNS |
+| | Virtual threads | One per task | Blocking handlers such as repair, audits, enrolment and certificate renewal; a client's attempts and state files |
+| | `carrier-watchdog` | 1 | Adds temporary carriers while all are [pinned](virtual-threads.md) |
+| Any node | `disk-*` | Up to two per processor, or 8 if that is more | Store reads for lookups, and the page file's reads and writes |
+| | `page-file`, `page-file-scan` | 1 each | Resize, expire and purge the page file; index it at start-up |
+| | The common pool | By processors | The buckets of a large store transaction; at the origin also a version's deltas |
+| | `store-purge` | 1 during a purge | Compacts the whole store |
+| | RocksDB's own | 2 to 16 jobs | Flushes and compactions |
+| Mirror | `ID-sync` | 1 | Subscribes to the feed, downloads, verifies and relays |
+| | `ID-apply` | 1 | Applies verified versions to the store and the replica |
+| | `store` | 1 | Recovers from corruption, drops shards, drives repair and scrubs |
+| | `repair-step` | One per step in progress | Fetches, verifies and stores one repair step |
+| | `refresh` | 1 | Refresh-ahead; at a low priority on one processor |
+| | `version-saver` | 1 | Saves the top tree and the newest version |
+| Origin node | Ratis's own | Several | Elections, log writes, one appender per follower, and the **apply thread**, which builds and signs versions |
+| | `ID-lifecycle`, `ID-monitor` | 1 each | Start-up, checkpoints and the vote gate; the log's health |
+| | `raft-call-*` | On demand | Calls between members |
+| | Two fork-join pools | One per processor; 4 | Parse and batch writes; compress the feed |
+| | `origin-sealer`, `origin-publisher`, `origin-clock` | 1 each | Propose seals; publish data and release roots; sample the members' clocks |
+| | `origin-auditor`, `origin-rebalancer` | 1 each | On the leader, schedule audits and assign shards |
+| | Other `origin-*` | 1 each | `members`, `archive`, `log-format`, `root-log`, `purge`, `barrier` (only with a version interval over 1 s), `export-cleanup`, `backup-cleanup` and `region-gauges` |

@@ -15,7 +15,7 @@ does exactly that. Nothing on the disk reveals its age.
 | Survey the peers at every start | Safe, but with one of three dead, restarting another halts writes. |
 | A marker outside the disk, and a survey without one | Chosen. An empty disk is the oldest possible copy, so one mechanism serves both. |
 
-The rules are in docs/consensus.md. What this entry calls the floor and the survey are now `Watermark` and `ReportQuorum`.
+The rules are in docs/design/consensus.md. What this entry calls the floor and the survey are now `Watermark` and `ReportQuorum`.
 
 ## What the first design got wrong
 

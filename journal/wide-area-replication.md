@@ -73,6 +73,17 @@ A token bucket on the emulated device limited all links together. These runs had
 So an overloaded link with a short queue does worse than with one connection. We infer that many connections cause retransmission timeouts there, on which the in-order commit waits.
 A window that reacts to the kernel's retransmission count might do better, and was not tried.
 
+That was measured again for release 0.7.0, with `tc qdisc replace dev links root tbf rate 5mbit burst 4k latency 50ms` inside `emulate-network`, on a busy machine:
+
+| Load | Acknowledged |
+|---|---|
+| The last row, at its commit `300163de`; two runs | 68 and 89 of 100 at the leader, and then 28 and 18 at a follower |
+| The same at `48f484d3`; four runs, two with another `burst` | 100, 100, 100 and 86 at the leader; 96, 25, 100 and 100 at a follower |
+| Five whole origin nodes, offered 600 edits/s for 40 s, with retries; one run | 17,880 of 24,000 edits, for 94 MB on the link. With a queue of 1.5 s: 23,760, for 87 MB |
+
+So the origin does not collapse, but loses about a quarter of what the link could commit. `TransferWindowTest` has the inferred cause as an expected failure, on a model of the link.
+No test runs the kernel's queue, because its outcome varies as above.
+
 On loopback, a checkpoint of 2 GiB took 15.5 s instead of 7.8 s, in one run each, because its chunks have 16 KiB instead of 1 MiB.
 
 [write-backpressure.md](write-backpressure.md) has the runs of whole origin nodes on an idle machine.
@@ -94,3 +105,34 @@ Five nodes, 150 ms and 3% loss, 20 edits/s, and two transactions of 8 MB of rand
 | Staged | 1.3 and 1.3 s | 1.6 s | 6.7 and 7.0 s |
 
 The staged run also had the larger initial [window](write-backpressure.md#the-step-from-idle). Below 2 Mbit/s the upload outlasts its timeout, and the seal waits for the rest.
+
+## The peer transport, at `7a349fac`
+
+One gRPC port carries Raft, checkpoints, forwarded appends and `sendRequest`. Off loopback it requires mutual TLS from
+`PeerTls`. Each certificate names its node's advertised host, and every certificate of the CA is trusted as a member.
+Certificates are read at start-up. `dialOverrides` changes where a node connects, not the name that it verifies.
+
+One CUBIC connection carries 0.9 Mbit/s at 150 ms and 1% loss, so a node has two kinds of connection to each member:
+
+| Connection | Carries | Delivery |
+|---|---|---|
+| Control, one | Every call and its reply: heartbeats, votes, clock samples, and requests of up to 1 KiB whole | At most once |
+| Pool, 4 to 32 | The content of larger requests, compressed, in fragments of 16 KiB; checkpoint chunks | Repeated on another connection when late |
+
+A fragment has no effect by itself. A request is executed when its call and all its fragments have arrived. An upload fails after 3 s
+in which no fragment arrived, so a slow link fails none. `TransferWindow` limits the fragments in flight so that most of them take less than
+three round trips plus 200 ms. If no connection of the pool opens within a second, fragments take the control connection.
+
+The leader sends each follower up to 16 batches of at most 512 KiB, or of one larger entry, without waiting for a reply. `OrderedAppends` restores their order and merges those that wait for
+the disk, before any guard sees them. For example, batches 5-6 and 3-4 that arrive during the fsync of entry 2 become one append of 3-6, which the
+leader could have sent itself. So pipelining changes no rule of Raft or of the gate.
+
+Entries commit in order, so the leader **stages** one of 1 MiB or more: it uploads the bytes behind all other fragments, and appends the entry once a majority has them,
+or after 1 s per 256 KiB. The append then refers to those fragments. That only shortens a request, and any repetition carries the whole entry.
+
+Peer sockets use BBR where the kernel permits it, unless the JVM has `-Dfinchpost.bbr=false` or the route has a `congctl`.
+
+A member of release 0.6.0, recognised by a header that its replies lack, gets one batch at a time and each request in one piece. Its links
+therefore keep the throughput of one connection until it is upgraded.
+
+- An uplink of a few Mbit/s with a short queue drops many packets of the pool when it is overloaded, and then commits less than one connection would.

@@ -7,7 +7,7 @@ queue, while their slots took new entries. Clients timed out after 4 s and propo
 **Roofline.** One CUBIC connection carries about 1.22 × 1,448 bytes / (0.15 s × √loss): 118 KB/s at 1% and 68 KB/s at 3%, and less with retransmission
 timeouts. The same code must also fill a loopback link at 50 MB/s. A fixed bound cannot do both: 5 s of the first is 7 ms of the second.
 
-**Design.** [origin.md](../docs/origin.md#backpressure) has the rules. The choices behind them:
+**Design.** [origin.md](../docs/design/origin.md#backpressure) has the rules. The choices behind them:
 
 | Choice | Alternative, and why not |
 |---|---|
@@ -75,3 +75,25 @@ against 1,800, 900 and 300. With a load average of 100 the p99 was 98 s, so the 
 
 A plain increase failed `ProposalQueueTest` at 50 KB/s, where the lower bound returned every 30 s. So a late commit keeps it at 256 KiB for an hour, and at 64 KiB while the
 window stays over half full. The price is that a node's first overload queues 1 MiB, which exceeds 5 s below 2 Mbit/s, unless [a probe](check-staging-seeding-and-aliases.md#the-initial-window) has found the link slow.
+
+## The window's parameters, at `7a349fac`
+
+Seals share the log with transactions, so **a node has no more bytes in flight than it commits in 1.5 s**, by its measured rate.
+This window has 1 to 32 MiB. After a commit that took longer, its lower bound is 64 KiB until it has been half empty for 30 s, and 256 KiB for an hour.
+It is also 256 KiB while a starting node cannot send a probe of 1 MiB to a majority within 3.5 s.
+A seal therefore queues for about that long, whichever link, disk or processor is the bottleneck. Up to four seals can be in flight,
+so versions keep their interval, and reads do not depend on the write load
+([journal](write-backpressure.md)).
+
+Requests take turns in this window. While it is full, requests of up to 16 KiB use one extra entry, so a takedown passes a bulk load.
+An id that is in one of the node's pending entries waits for that entry's outcome.
+
+| A request that | Gets |
+|---|---|
+| has not started after 1.5 s | Status 429 with `Finchpost-Not-Proposed: true` |
+| has not finished after 10 s, plus 1 s per 256 KiB | The outcomes of a prefix, and `unknown` for the rest |
+
+`WriteClient` and `finchpost write` back off after status 429, and continue in order after a prefix. They move an unanswered request to
+another node only if `/v1/status` does not show that its node is signing.
+
+A transaction that is larger than the window is proposed by itself. Seals pass it, because its bytes reach the followers before it enters the log.

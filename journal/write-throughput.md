@@ -231,3 +231,35 @@ The next serial stage is the thread that copies a commit into RocksDB, at 4 to 5
 | 0.4.0, slow host | 94,100 | 36,700 | 187 / 151 |
 
 The second ratio is 2.6, but the unchanged etcd took three times its usual processor time, so we do not claim it.
+
+## With review indexes, edit versions and aliases
+
+### Peak edit rate
+
+```sh
+./finchpost bench write --runs 1 --edits 1000000 --latency-seconds 0 --etcd-load
+```
+
+Three origin processes with default JVM options share one otherwise idle 32-core AMD EPYC virtual machine and one disk with the load generator. There is no TLS, network
+delay or mirror. The cluster starts with 200,000 records. 128 writers send requests of 1,000 edits to the leader: 45% new reviews, 35% scores, 12% corrections and 8% deletions.
+A run lasts until every follower has signed the last write, and a sample is read back.
+
+| Three alternating runs each | At `5f4a341f` | At `beebea46`, before [edit versions](revert.md) and aliases |
+|---|---|---|
+| Edits/s; the target is 20,000 | 20,050, **16,980**, 21,420 | **17,810**, **17,620**, 20,640 |
+| CPU per edit on three nodes, µs | 687, 740, 612 | 738, 691, 616 |
+| Disk writes per edit on three nodes, KB | 34, 33, 30 | 33, 33, 32 |
+| `cpu_steal_percent` | 10, 13, 1 | 12, 10, 2 |
+
+The last quarter of each run at `5f4a341f` was slower: 15,400 to 19,200 edits/s. An earlier comparison, not alternated with these runs, gave 25,660 to 26,840 at `3db86503`, and 33,520 to 42,970 before the [review indexes](../docs/performance/filters.md).
+The generated reviews have ratings but no languages. The data fits in memory; [storage.md](../docs/performance/storage.md) has the rate at 60M records. Compare only runs with a similar `cpu_steal_percent`: the processor time that the host withheld.
+Without `--etcd-load`, the command also measures etcd, which must be on the `PATH`. [The journal](burst-mode.md) has a design that reaches 123,000 edits/s, and why it was removed.
+
+### Other write loads
+
+These are from earlier releases, on a busy machine.
+
+| Load | Measured |
+|---|---|
+| `finchpost write` of 100,000 generated edits; it shares 6 cores with three newly started nodes | 19.8, 16.8 and 19.8 s |
+| Deleting a company with a million reviews; five nodes with TLS, one request | Acknowledged in 1.0 s |

@@ -4,7 +4,7 @@
   <parent>
     <groupId>com.finchpost</groupId>
     <artifactId>finchpost</artifactId>
-    <version>0.6.0</version>
+    <version>0.7.0</version>
   </parent>
   <artifactId>finchpost-replica</artifactId>
   <description>Lookup, feed and repair serving shared by origin nodes and mirrors.</description>

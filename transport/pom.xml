@@ -4,7 +4,7 @@
   <parent>
     <groupId>com.finchpost</groupId>
     <artifactId>finchpost</artifactId>
-    <version>0.6.0</version>
+    <version>0.7.0</version>
   </parent>
   <artifactId>finchpost-transport</artifactId>
   <description>HTTP client, event loops and TLS.</description>

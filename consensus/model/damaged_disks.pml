@@ -1,5 +1,5 @@
 /*
- * The vote gate (docs/consensus.md) when any number of disks are damaged.
+ * The vote gate (docs/design/consensus.md) when any number of disks are damaged.
  *
  * Every node can restart any number of times, with or without its marker, from its current disk,
  * from any older one or from an empty one. The one restriction is that some disk keeps each

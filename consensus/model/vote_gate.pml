@@ -1,5 +1,5 @@
 /*
- * Raft elections and commits with the start-up vote gate (docs/consensus.md).
+ * Raft elections and commits with the start-up vote gate (docs/design/consensus.md).
  *
  * Node 0 can restart any number of times, each time from any earlier copy of its disk, with or
  * without its restart marker. The other nodes keep their disks and can only resign;

@@ -1,5 +1,5 @@
 <?xml version="1.0" encoding="UTF-8"?>
-<!-- A stand-alone project that uses the released client library; see docs/integration.md. -->
+<!-- A stand-alone project that uses the released client library; see docs/guides/integration.md. -->
 <project xmlns="http://maven.apache.org/POM/4.0.0">
   <modelVersion>4.0.0</modelVersion>
   <groupId>example</groupId>
@@ -24,7 +24,7 @@
     <dependency>
       <groupId>com.finchpost</groupId>
       <artifactId>finchpost-client</artifactId>
-      <version>0.6.0</version>
+      <version>0.7.0</version>
     </dependency>
   </dependencies>
 

@@ -23,13 +23,15 @@ import java.util.SplittableRandom;
  * keeps one bucket in 16, with a sixteenth of the file, index and budgets. Sections are random bytes of the modelled sizes.
  *
  * <p>Usage: {@code java -cp 'tools/cli/target/finchpost.jar' experiments/page-file/PageFileReplay.java [FILE_MIB [HOURS [EDITS]]]}.
- * With EDITS, 30 minutes at that many edits per second follow.
+ * With EDITS, 30 minutes at that many edits per second follow. System properties change the first five constants.
  */
 public final class PageFileReplay {
-    private static final int SAMPLING = 16;
-    private static final int COMPANY_COUNT = 6_000_000;
-    private static final int BUCKET_BITS = 20;
-    private static final int SAMPLED_BITS = 16;
+    private static final int SAMPLING = Integer.getInteger("sampling", 16);
+    private static final int COMPANY_COUNT = Integer.getInteger("companies", 6_000_000);
+    private static final int BUCKET_BITS = Integer.getInteger("bucket_bits", 20);
+    private static final int REPORT_SECONDS = Integer.getInteger("report_seconds", 3600);
+    private static final int REFRESHES_PER_READ = Integer.getInteger("refreshes_per_read", 4);
+    private static final int SAMPLED_BITS = BUCKET_BITS - Integer.numberOfTrailingZeros(SAMPLING);
     private static final int REVIEW_BYTES = 700;
 
     /** The sample of these ranks is too small to represent their share of the reads, so they are weighted separately. */
@@ -46,6 +48,7 @@ public final class PageFileReplay {
     private long second;
     private double refreshBudget;
     private long refreshCount;
+    private long buildCount;
     private static int burstEditCount;
 
     public static void main(String[] arguments) throws Exception {
@@ -53,15 +56,15 @@ public final class PageFileReplay {
         burstEditCount = arguments.length > 2 ? Integer.parseInt(arguments[2]) : 0;
         Path directory = Files.createTempDirectory("page-file-replay");
         try {
-            new PageFileReplay().run(directory, fileBytes, arguments.length > 1 ? Integer.parseInt(arguments[1]) : 48);
+            new PageFileReplay().run(directory, fileBytes, arguments.length > 1 ? Double.parseDouble(arguments[1]) : 48);
         } finally {
             DurableFiles.deleteRecursively(directory);
         }
     }
 
-    private void run(Path directory, long fileBytes, int hours) throws Exception {
+    private void run(Path directory, long fileBytes, double hours) throws Exception {
         Arrays.setAll(cumulativeRecords, rank -> rank
-                + 54e6 * (Math.pow(2.0 * rank + 1, 0.15) - 1) / (Math.pow(2.0 * COMPANY_COUNT + 1, 0.15) - 1));
+                + 9.0 * COMPANY_COUNT * (Math.pow(2.0 * rank + 1, 0.15) - 1) / (Math.pow(2.0 * COMPANY_COUNT + 1, 0.15) - 1));
         cache = new EntryCache(directory, Math.min(fileBytes, 2L << 30) / SAMPLING, (8 << 20) / SAMPLING,
                 () -> Instant.ofEpochSecond(second), () -> second);
         long[] allReads = new long[2], reads = new long[2], localReads = new long[2];
@@ -77,22 +80,22 @@ public final class PageFileReplay {
                 // The head's reads count towards the budgets at their true share.
                 if (++allReads[stratum] % SAMPLING == 0) {
                     cache.recordRequest();
-                    refreshBudget += stratum == 0 && !isHeld(key) ? 2 : 0;
+                    refreshBudget += stratum == 0 && !isHeld(key) ? REFRESHES_PER_READ : 0;
                 }
                 if (bucketByKey[key] < bucketVersions.length) {
                     reads[stratum]++;
                     localReads[stratum] += isHeld(key) ? readHeld(key) : readForwarded(key);
                 }
             }
-            if (second == 3600 || (second > 0 && second % (6 * 3600) == 0) || (second >= hours * 3600L && second % 600 == 0)) {
+            if (second > 0 && second % (second > hours * 3600L ? 600 : REPORT_SECONDS) == 0) {
                 double local = (1.0 * allReads[0] * localReads[0] / reads[0] + 1.0 * allReads[1] * localReads[1] / reads[1])
                         / (allReads[0] + allReads[1]);
                 double scale = (double) SAMPLING / (second - reportSecond);
-                System.out.printf("until %.2f h: local %.1f%%, %.0f refreshes/s, writes %.1f GB/day%n", second / 3600.0,
-                        100 * local, refreshCount * scale, (cache.getWrittenBytes() - reportBytes) * scale * 86400 / 1e9);
+                System.out.printf("until %.2f h: local %.1f%%, %.0f refreshes/s, %.0f pages built/s, writes %.1f GB/day%n", second / 3600.0,
+                        100 * local, refreshCount * scale, buildCount * scale, (cache.getWrittenBytes() - reportBytes) * scale * 86400 / 1e9);
                 reportSecond = second;
                 reportBytes = cache.getWrittenBytes();
-                refreshCount = reads[0] = reads[1] = localReads[0] = localReads[1] = 0;
+                refreshCount = buildCount = reads[0] = reads[1] = localReads[0] = localReads[1] = 0;
             }
         }
         cache.close();
@@ -109,7 +112,7 @@ public final class PageFileReplay {
                 bucketVersions[bucket]++;
                 changedBuckets.add(bucket);
                 // About the companies that other mirrors refresh.
-                if (isHeld(2 * rank) && rank < 500_000) {
+                if (isHeld(2 * rank) && rank < COMPANY_COUNT / 12) {
                     readHeld(2 * rank);
                 }
             }
@@ -117,7 +120,7 @@ public final class PageFileReplay {
         List<Long> ids = new ArrayList<>();
         changedBuckets.forEach(bucket -> cache.listIds(bucket, SAMPLED_BITS).filter(id -> cache.getReadCount(id) > 0).forEach(ids::add));
         ids.sort(Comparator.comparingInt(id -> -cache.getReadCount(id)));
-        refreshBudget = Math.min(refreshBudget, 128);
+        refreshBudget = Math.min(refreshBudget, Math.max(128, 512 / SAMPLING));
         for (long id : ids) {
             if (refreshBudget > 0 && cache.loadChain(id) != null) {
                 refreshBudget--;
@@ -133,19 +136,30 @@ public final class PageFileReplay {
         CacheKey cacheKey = createKey(key);
         CacheEntry expected = createSection(key);
         cache.recordRead(cacheKey);
-        refreshBudget += key / 2 >= HEAD_RANKS && cache.mayContain(cacheKey) ? 2 : 0;
+        refreshBudget += key / 2 >= HEAD_RANKS && cache.mayContain(cacheKey) ? REFRESHES_PER_READ : 0;
         CacheEntry entry = cache.findEntry(cacheKey, expected.sourceHash());
         entry = entry != null ? entry : cache.loadEntry(cacheKey, expected.sourceHash(), () -> true);
         if (entry == null) {
             keysById.put(cacheKey.id(), key);
             cache.bufferEntry(cacheKey, expected);
             cache.putBlock(cacheKey, expected, () -> true);
+            serveForward(key);
             return 0;
         }
         if (!Arrays.equals(entry.body(), expected.body())) {
             throw new AssertionError("key " + key + " has a wrong section");
         }
         return 1;
+    }
+
+    /** Other mirrors miss as often as this one, so it serves the held key of the next rank. */
+    private void serveForward(int missedKey) {
+        int key = missedKey;
+        while (!isHeld(key) || bucketByKey[key] >= bucketVersions.length) {
+            key = (key + 2) % bucketByKey.length;
+        }
+        cache.recordRequest();
+        readHeld(key);
     }
 
     private int readHeld(int key) {
@@ -160,7 +174,13 @@ public final class PageFileReplay {
         CacheKey key = cache.createKey(Hash.digest(ByteBuffer.allocate(4).putInt(subject).array()));
         Hash hash = new Hash(version, 0, 0, 0);
         if (cache.findEntry(key, hash) == null && cache.loadEntry(key, hash, () -> true) == null) {
-            cache.putEntry(key, new CacheEntry(hash, new byte[byteCount]), () -> true);
+            buildCount += subject >= 0 ? 1 : 0;
+            var entry = new CacheEntry(hash, new byte[byteCount]);
+            if (subject >= 0) {
+                cache.bufferEntry(key, entry);
+            } else {
+                cache.putEntry(key, entry, () -> true);
+            }
         }
     }
 

@@ -3,7 +3,7 @@
 **Found by** a model, as a lead, and reproduced by a developer, a model, with injected clocks. **Partly fixed.**
 
 **Symptom.** A running client's clock was an hour ahead, and no signer answered. 25 minutes after its proof, it refused a new root with the reason `clock`. So did a caller that demands `proof`.
-Release 0.5.0 used such a proof for 6 hours. Its guarantees exclude a fast clock without a signer, but its docs/time.md gives that period, so this is a regression of [the slew allowance](slew-behind-true-time.md).
+Release 0.5.0 used such a proof for 6 hours. Its guarantees exclude a fast clock without a signer, but its docs/design/time.md gives that period, so this is a regression of [the slew allowance](slew-behind-true-time.md).
 
 **Cause.** A root that would expire within twice the allowance waits for a new proof. When none came, the client went to the fallback, which is never earlier than the wall clock,
 although the root was fresh by the proof with the full allowance.

@@ -1,6 +1,6 @@
 # `lookup` rejected a company hash
 
-**Found by** an independent tester of the moderator's commands, a model. docs/database.md allows one wherever a command takes a company.
+**Found by** an independent tester of the moderator's commands, a model. docs/guides/database.md allows one wherever a command takes a company.
 
 **Cause.** Lookups normalised every company as a host name.
 

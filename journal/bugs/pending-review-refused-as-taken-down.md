@@ -6,7 +6,7 @@ approval was refused.
 **Cause.** A delete that matches nothing is a takedown, on purpose: `diff --record-takedowns` needs that, and so does a takedown that
 overtakes its review. The procedure sent one for every unpublished state.
 
-**Fix.** In docs/database.md, the worker sends only the score for a pending review.
+**Fix.** In docs/guides/database.md, the worker sends only the score for a pending review.
 
 **Cost.** Workers must change, and reviews that were marked so need `--allow-reused-id` once.
 

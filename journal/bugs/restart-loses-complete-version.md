@@ -7,7 +7,7 @@
 
 **Cause.** Once its lag has expired, a full mirror stores the changes that it has. The records that they replace remained only in a RocksDB snapshot, which ends with the process.
 
-**Fix.** An [undo log](../../docs/repair.md#the-undo-log) has the version's manifest and the replaced records, from the first incomplete commit until the store is complete again.
+**Fix.** An [undo log](../../docs/design/repair.md#the-undo-log) has the version's manifest and the replaced records, from the first incomplete commit until the store is complete again.
 After a restart, repair requests read a bucket with its entries undone in memory. That view never joins the snapshots, which are all that lookups read.
 With separate processes and a 45 s lag, `restore` advised the backup's version 50 before the fix. With it, `restore` recovered the last complete version, with the takedown, in both runs; the file had 30 kB and 28 kB.
 

@@ -9,6 +9,6 @@ the downgrade of a node, `write` published a removed review.
 a stored backlog keeps the rest for the next versions (`DigestRowBacklog`).
 
 **Cost.** Until format 4, a metadata row per deleted key. A downgrade within 40 versions of a takedown of 1,000,000 reviews still misses
-some; docs/origin.md says to wait.
+some; docs/design/origin.md says to wait.
 
 **Test.** `OriginStateMachineTest.companyDeletionInFormat3WritesTheRowsOfThePreviousRelease`.

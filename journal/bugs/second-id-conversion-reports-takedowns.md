@@ -6,7 +6,7 @@ nothing, and advised removing every published review from the database.
 **Cause.** The reverse conversion deletes the converted key, which the origin records as a takedown. `diff` gave one message for all such keys.
 
 **Fix, of the message only.** `diff` reports a review that is stored under its unconverted key as published and unconverted, and does not
-advise removing it. Its transactions and exit code are unchanged. [The manual](../../docs/database.md#converting-stored-ids) has a procedure.
+advise removing it. Its transactions and exit code are unchanged. [The manual](../../docs/guides/database.md#converting-stored-ids) has a procedure.
 
 **Still open.** The second conversion needs `--allow-reused-id`, which turns the takedown guard off, so moderation must pause.
 

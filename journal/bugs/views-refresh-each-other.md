@@ -8,4 +8,4 @@
 
 **Kept as that fix's cost.** A limit on the repeats would leave one view on records that the other has shown as changed or removed.
 
-It breaks no promise, so it has no expected failure: docs/extension.md states that a view withdraws its answer when another gets changed records, and bounds no rate of lookups.
+It breaks no promise, so it has no expected failure: docs/guides/extension.md states that a view withdraws its answer when another gets changed records, and bounds no rate of lookups.

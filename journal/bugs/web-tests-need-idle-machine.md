@@ -14,3 +14,6 @@ The counter gives 1 and 3 round trips, as the durations did. It gives 2 for two 
 and 4 on a new connection with an initial window of 4 segments.
 
 **Remaining.** A host that stalls for a whole round trip between its handshake and its request or response still adds one.
+
+Three of these fixes lost a bound, which virtual timers now restore: `close` awaits a shield's check for exactly 1 s (`shields.test.ts`),
+a trickling mirror is replaced within 8 s (`trickling-mirror.test.ts`), and the extension shows a badge with its timers disabled (`counts.test.ts`).

@@ -2,7 +2,7 @@
 
 **Found by** an independent tester of the clients, a model.
 
-**Symptom.** `write` rejected a whole input of the worker in docs/database.md that had an event of `bücher.example`.
+**Symptom.** `write` rejected a whole input of the worker in docs/guides/database.md that had an event of `bücher.example`.
 
 **Cause.** The id contained the company's name, but ids are printable ASCII.
 

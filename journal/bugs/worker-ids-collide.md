@@ -5,7 +5,7 @@ takedown was refused.
 
 **Cause.** Revisions are per company, and ids are global.
 
-**Fix.** The id of docs/database.md includes the company, and the page says what follows `refused`.
+**Fix.** The id of docs/guides/database.md includes the company, and the page says what follows `refused`.
 
 **Cost.** Workers must change their ids.
 

@@ -4,7 +4,7 @@
 
 **Symptom.** A late event read the row of a republished review, and the takedown guard refused it. The event with `--allow-reused-id` was then refused too.
 
-**Cause.** The worker in docs/database.md gave both the same transaction id, and an id keeps its first outcome.
+**Cause.** The worker in docs/guides/database.md gave both the same transaction id, and an id keeps its first outcome.
 
 **Fix.** The documented id includes the flag.
 

@@ -1,4 +1,4 @@
-# Expects the scrape jobs finchpost-origin and finchpost-mirror; see docs/monitoring.md.
+# Expects the scrape jobs finchpost-origin and finchpost-mirror; see docs/guides/monitoring.md.
 groups:
   - name: finchpost
     interval: 15s

@@ -54,7 +54,8 @@ class Host:
         finchpost = self.bundle.install_release(release)
         if self.all_ids:
             run_command(finchpost, "cluster", "kill", "--directory", self.network_directory, *self.all_ids)
-        configure_kernel(self.interface, finchpost.with_name("tune-tcp") if self.all_ids else None)
+        mtu = self.plan["mtu_per_region"][int(self.spec["region"].removeprefix("region-"))]
+        configure_kernel(self.interface, mtu, finchpost.with_name("tune-tcp") if self.all_ids else None)
         self.configure_nodes(uncapped)
         # A power loss must not empty the configuration files.
         run_command("sync", "--file-system", self.network_directory)
@@ -143,6 +144,8 @@ class Host:
         def start_node(node_id: str) -> float:
             is_pinned = self.spec["role"].startswith("mirrors") and node_id in running_ids
             run_command(
+                # As `finchpost shield run` does.
+                *(["env", "MALLOC_ARENA_MAX=64"] if self.spec["role"].startswith("shield") else []),
                 *(["taskset", "--cpu-list", running_ids.index(node_id)] if is_pinned else []),
                 *[finchpost, "cluster", "start", "--directory", self.network_directory, node_id],
                 *(["--wait"] if node_id in running_ids else []),

@@ -1,6 +1,7 @@
 """A host's TCP settings. Changing them needs root."""
 
 import json
+import re
 import subprocess
 from pathlib import Path
 
@@ -11,7 +12,7 @@ def find_interface(peer_address: str) -> str:
     return str(json.loads(subprocess.check_output(["ip", "-json", "route", "get", peer_address]))[0]["dev"])
 
 
-def configure_kernel(interface: str, tune_command: Path | None) -> None:
+def configure_kernel(interface: str, mtu: int, tune_command: Path | None) -> None:
     """Sets the reference network's defaults, and on a node's host whatever the release's `tune_command` adds."""
     run_command(
         *["sysctl", "--quiet", "net.ipv4.tcp_congestion_control=cubic", "net.ipv4.tcp_slow_start_after_idle=1"],
@@ -27,4 +28,5 @@ def configure_kernel(interface: str, tune_command: Path | None) -> None:
     # The release tunes only default routes, and a test fleet usually shares a subnet.
     selector = ["dev", interface, "proto", "kernel"]
     for route in subprocess.check_output(["ip", "route", "show", *selector], text=True).splitlines():
-        run_command("ip", "route", "change", *route.split(" initcwnd")[0].split(), *selector, "initcwnd", window)
+        destination = re.split(" mtu | initcwnd ", route)[0].split()
+        run_command("ip", "route", "change", *destination, *selector, "mtu", mtu, "initcwnd", window)

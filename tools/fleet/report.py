@@ -14,8 +14,9 @@ from machines import compute_percentile, summarize_hosts, summarize_nodes, summa
 from plot import plot_timeline
 from waits import summarize_waits
 
-# Above either, waits describe the generators, not the fleet. Load hosts collapse from a busy share of about 0.75.
+# Above any of these, waits describe the generators, not the fleet.
 MAX_LOAD_HOST_BUSY_SHARE = 0.7
+MAX_LOAD_HOST_STEAL_SHARE = 0.05
 MAX_GENERATOR_DELAY_MILLIS = 5
 MIN_LISTED_CAUSE_SHARE = 0.02
 SUBSET_FIGURES = ("lookups_per_second", "success_ratio", "p50_ms", "p99_ms", "worst_10s_p99_ms", "shield_share")
@@ -71,14 +72,16 @@ class RunOutputs:
         seconds = range(self.run["start_at"] + phase["measured_from"], self.run["start_at"] + phase["end"])
         interval = ("--unchecked", f"--from={seconds.start}", f"--to={seconds.stop}")
         figures, _ = self.run_load_report(self.reader_files, *interval)
+        shares_by_host = {host["index"]: summarize_hosts([host], phase)[0] for host in self.hosts}
         unsaturated_hosts = {
-            host["index"]
-            for host in self.hosts
-            if summarize_hosts([host], phase)[0]["busy_p100"] <= MAX_LOAD_HOST_BUSY_SHARE
+            index
+            for index, shares in shares_by_host.items()
+            if shares["busy_p100"] <= MAX_LOAD_HOST_BUSY_SHARE and shares["steal"] <= MAX_LOAD_HOST_STEAL_SHARE
         }
         unsaturated_files = [path for path in self.reader_files if read_host(path)["index"] in unsaturated_hosts]
         figures["unsaturated_load_hosts"] = len(unsaturated_files) // self.plan["readers_per_host"]
         subsets = {
+            "first_region": [path for path in self.reader_files if read_host(path)["region"] == "region-0"],
             "unsaturated_first_region": [path for path in unsaturated_files if read_host(path)["region"] == "region-0"],
             "unsaturated": unsaturated_files,
         }

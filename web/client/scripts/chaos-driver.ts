@@ -63,14 +63,19 @@ const clockOffsetsById = new Map<number, ClockOffsets>();
 const sessionsByStateFile = new Map<string, { session: number; store: MemoryStateStore }>();
 const responseHandlersById = new Map<number, (response: RelayedResponse) => void>();
 let lastRequestId = 0;
-let updatesUntilPause = 0;
+/** The call of one update's function that pauses, counted from 1. */
+let pausingCallNumber: number | undefined;
 
 /** Stops the process on request, between the read and the write of an update. */
 class PausingStateStore extends FileStateStore {
   override updateValue(...[key, update]: Parameters<FileStateStore['updateValue']>): Promise<void> {
+    let callCount = 0;
     return super.updateValue(key, (current) => {
       const value = update(current);
-      if (value !== undefined && --updatesUntilPause === 0) process.kill(process.pid, 'SIGSTOP');
+      if (value !== undefined && ++callCount === pausingCallNumber) {
+        pausingCallNumber = undefined;
+        process.kill(process.pid, 'SIGSTOP');
+      }
       return value;
     });
   }
@@ -213,7 +218,7 @@ for await (const line of createInterface({ input: process.stdin })) {
   if (message.method === 'respond') {
     responseHandlersById.get(message.request_id)?.(message);
   } else if (message.method === 'pause') {
-    updatesUntilPause = message.count;
+    pausingCallNumber = message.count;
   } else {
     void executeCall(message)
       .then(

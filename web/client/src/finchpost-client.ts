@@ -95,7 +95,7 @@ export interface ClientOptions {
    * sent directly. A promise lets `open` load the state meanwhile.
    */
   readonly privateLookups?: boolean | Promise<boolean>;
-  /** Replaces parameters of the selection policy (docs/client.md). */
+  /** Replaces parameters of the selection policy (docs/design/selection.md). */
   readonly parameters?: Partial<PolicyParameters>;
   readonly fetch?: FetchFunction;
   readonly clock?: DeviceClock;

@@ -1,4 +1,4 @@
-/** Finds the company to which an address belongs, from redirect records (docs/sellers.md). */
+/** Finds the company to which an address belongs, from redirect records (docs/guides/sellers.md). */
 import { utf8ToBytes } from './protocol/bytes.js';
 import { hashPartitionKey, type Range } from './protocol/query.js';
 import { canHaveSellers, createSellerName } from './seller-name.js';

@@ -1,4 +1,4 @@
-/** The records that the origin derives from reviews (docs/filters.md), and the counts in them. */
+/** The records that the origin derives from reviews (docs/formats/records.md), and the counts in them. */
 import { ByteReader, concatBytes, decodeUtf8, utf8ToBytes } from './protocol/bytes.js';
 import type { RangeResult } from './protocol/proof-verifier.js';
 import type { Range } from './protocol/query.js';

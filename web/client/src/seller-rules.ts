@@ -1,4 +1,4 @@
-/** A marketplace's URL rules (docs/sellers.md). Each part is compared once, so matching never backtracks. */
+/** A marketplace's URL rules (docs/guides/sellers.md). Each part is compared once, so matching never backtracks. */
 
 const RULES_PREFIX = 'sellers ';
 const PLACEHOLDER = '{seller}';

@@ -30,7 +30,7 @@ function createReviews(count: number): Review[] {
   }));
 }
 
-/** Spells out the layout of docs/filters.md, with one character per byte. */
+/** Spells out the layout of docs/formats/records.md, with one character per byte. */
 function createTree(reviews: readonly Review[], index: 'none' | 'partial' | 'complete') {
   const records = reviews.map((review) => [`review/${review.id}`, JSON.stringify(review)]);
   if (index !== 'none') {

@@ -8,6 +8,7 @@ import { OriginCheck } from '../src/time/origin-check.js';
 import { ReadingCodec } from '../src/time/stored-reading.js';
 import { AdjustableClock } from './support/adjustable-clock.js';
 import { createAddress, createResponse, FakeFleet } from './support/fake-fleet.js';
+import { advanceTimers } from './support/frozen-time.js';
 import { createTimeProof, createTrustRoot, createVersion } from './support/test-network.js';
 
 it('a client that keeps restarting leaves the holder of a stolen key after an hour', async () => {
@@ -37,28 +38,28 @@ it('a client that keeps restarting leaves the holder of a stolen key after an ho
   );
 });
 
-describe('with every mirror on a stolen key', { concurrency: true }, () => {
-  function createDevice(mirrorCount: number, hasBootClock = true) {
-    const [fleet, forged] = [new FakeFleet(mirrorCount), new FakeFleet()];
-    const store = new MemoryStateStore();
-    fleet.delegateMirrors(forged);
-    const recoverKey = () => fleet.trustRoots.push(createTrustRoot({ epoch: 2, kind: 'recovery' }));
-    const lookupKeyEpoch = async (minutes: number, clockErrorMinutes = 0) => {
-      const elapsedMs = (fleet.timeOffsetMs = forged.timeOffsetMs = minutes * 60_000);
-      const timestamp = Date.now() + elapsedMs;
-      fleet.current = createVersion({ timestamp, epoch: fleet.trustRoots.length });
-      forged.current = createVersion({ version: 1000 + minutes, timestamp });
-      const answer = await fleet.lookupOnce({
-        store,
-        clock: new AdjustableClock(elapsedMs + clockErrorMinutes * 60_000).readClock,
-        bootClock: () =>
-          hasBootClock ? { bootId: 'first', uptimeMs: performance.now() + elapsedMs } : undefined,
-      });
-      return answer.keyEpoch;
-    };
-    return { fleet, recoverKey, lookupKeyEpoch };
-  }
+function createDevice(mirrorCount: number, hasBootClock = true) {
+  const [fleet, forged] = [new FakeFleet(mirrorCount), new FakeFleet()];
+  const store = new MemoryStateStore();
+  fleet.delegateMirrors(forged);
+  const recoverKey = () => fleet.trustRoots.push(createTrustRoot({ epoch: 2, kind: 'recovery' }));
+  const lookupKeyEpoch = async (minutes: number, clockErrorMinutes = 0) => {
+    const elapsedMs = (fleet.timeOffsetMs = forged.timeOffsetMs = minutes * 60_000);
+    const timestamp = Date.now() + elapsedMs;
+    fleet.current = createVersion({ timestamp, epoch: fleet.trustRoots.length });
+    forged.current = createVersion({ version: 1000 + minutes, timestamp });
+    const answer = await fleet.lookupOnce({
+      store,
+      clock: new AdjustableClock(elapsedMs + clockErrorMinutes * 60_000).readClock,
+      bootClock: () =>
+        hasBootClock ? { bootId: 'first', uptimeMs: performance.now() + elapsedMs } : undefined,
+    });
+    return answer.keyEpoch;
+  };
+  return { fleet, recoverKey, lookupKeyEpoch };
+}
 
+describe('with every mirror on a stolen key', { concurrency: true }, () => {
   it('the first check finds the recovery', async () => {
     const { recoverKey, lookupKeyEpoch } = createDevice(200);
     recoverKey();
@@ -94,30 +95,6 @@ describe('with every mirror on a stolen key', { concurrency: true }, () => {
     recoverKey();
     assert.equal(await lookupKeyEpoch(0), 2n);
   });
-
-  for (const [hasSigner, delayMs] of [
-    [true, 2000],
-    [false, 2000],
-    [true, 4000],
-  ] as const) {
-    it(`the next process adopts the recovery, hasSigner=${hasSigner}, origin delayMs=${delayMs}`, async () => {
-      const { fleet, recoverKey, lookupKeyEpoch } = createDevice(1);
-      const { intercept: serveForged } = fleet;
-      fleet.intercept = (request) => {
-        if (['/v1/root', '/v1/trust'].includes(request.path)) return sleep(delayMs, undefined);
-        const isBusy =
-          request.nodeId === 'origin'
-            ? fleet.listRequests('/v1/root').length === 0
-            : request.path === '/v1/time' && !hasSigner;
-        return isBusy ? new Response(null, { status: 429 }) : serveForged(request);
-      };
-      recoverKey();
-      await lookupKeyEpoch(0);
-      fleet.intercept = serveForged;
-      assert.equal(fleet.listRequests('/v1/trust').length, 1);
-      assert.equal(await lookupKeyEpoch(0), 2n);
-    });
-  }
 
   for (const mirrorCount of [100, 1400]) {
     const todo =
@@ -244,6 +221,34 @@ describe('with every mirror on a stolen key', { concurrency: true }, () => {
     // At 0, 6, 18 and 42 minutes.
     assert.equal(fleet.listRequests('/v1/root').length, 4);
   });
+});
+
+describe('with every mirror on a stolen key and simulated timers', () => {
+  for (const [hasSigner, delayMs] of [
+    [true, 2000],
+    [false, 2000],
+    [true, 4000],
+  ] as const) {
+    it(`the next process adopts the recovery, hasSigner=${hasSigner}, origin delayMs=${delayMs}`, async (context) => {
+      context.mock.timers.enable({ apis: ['setTimeout'] });
+      const { fleet, recoverKey, lookupKeyEpoch } = createDevice(1);
+      const { intercept: serveForged } = fleet;
+      fleet.intercept = (request) => {
+        if (['/v1/root', '/v1/trust'].includes(request.path))
+          return advanceTimers(context, delayMs);
+        const isBusy =
+          request.nodeId === 'origin'
+            ? fleet.listRequests('/v1/root').length === 0
+            : request.path === '/v1/time' && !hasSigner;
+        return isBusy ? new Response(null, { status: 429 }) : serveForged(request);
+      };
+      recoverKey();
+      await lookupKeyEpoch(0);
+      fleet.intercept = serveForged;
+      assert.equal(fleet.listRequests('/v1/trust').length, 1);
+      assert.equal(await lookupKeyEpoch(0), 2n);
+    });
+  }
 });
 
 it('a check asks a majority of the origin nodes, also after an answer from one', async () => {

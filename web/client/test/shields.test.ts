@@ -231,6 +231,35 @@ describe('with shields and frozen timers', () => {
     assert.equal(await device.store.readValue('time'), undefined);
   });
 
+  for (const [elapsedMs, expectedEpoch] of [
+    [999, 2n],
+    [1000, 1n],
+  ] as const) {
+    it(`close leaves key epoch ${expectedEpoch} if a shield reports a recovery after ${elapsedMs} ms`, async () => {
+      const device = new Device();
+      const { fleet } = device;
+      const client = await device.openClient();
+      let releaseCheck: (() => void) | undefined;
+      device.intercept = ({ path }) =>
+        path === '/v1/confirmed-root'
+          ? new Promise((resolve) => (releaseCheck = () => resolve(undefined)))
+          : undefined;
+      await client.lookupCompanies(SHOP);
+      while (!releaseCheck) await setImmediate();
+      fleet.trustRoots.push(createTrustRoot({ epoch: 2, kind: 'recovery' }));
+      fleet.current = createVersion({ epoch: 2 });
+
+      const closed = client.close();
+      await setImmediate();
+      mock.timers.tick(elapsedMs);
+      await setImmediate();
+      if (expectedEpoch === 2n) releaseCheck();
+      await closed;
+
+      assert.equal((await device.openClient()).getStatus().keyEpoch, expectedEpoch);
+    });
+  }
+
   it('checks ask one shield in turn every 5 minutes, and close the connection', async () => {
     const device = new Device();
     for (let count = 0; count < 5; count++) await device.lookupAfter(170_000);

@@ -77,13 +77,27 @@ describe('without a signer, an expired root is rejected', { concurrency: true },
 
     it(`by a device that is off by ${errorMs} ms and had a proof, whatever the Date header`, async () => {
       const device = new Device(errorMs);
+      const rootTimestamp = Date.now();
+      device.fleet.current = createVersion({ timestamp: rootTimestamp });
+      const readRootAgeMs = () => Date.now() + device.fleet.timeOffsetMs - rootTimestamp;
       await device.lookupShop();
+      // The stored proof overestimates the time by at most its round trip.
+      const maxProofErrorMs = readRootAgeMs();
       device.stopSigners();
       device.forgeDate();
       device.fleet.timeOffsetMs = 200_000;
       assert.equal((await device.lookupShop()).timeSource, 'stored_proof');
       device.fleet.timeOffsetMs = EXPIRY_MS;
-      await assert.rejects(device.lookupShop(), /makes the root 31\d s old/);
+      const minAgeSeconds = Math.floor(readRootAgeMs() / 1000);
+      await assert.rejects(device.lookupShop(), ({ message }: Error) => {
+        const maxAgeSeconds = Math.ceil((readRootAgeMs() + maxProofErrorMs) / 1000);
+        const ageSeconds = Number(/makes the root (\d+) s old/.exec(message)?.[1]);
+        assert.ok(
+          minAgeSeconds <= ageSeconds && ageSeconds <= maxAgeSeconds,
+          `expected an age of ${minAgeSeconds} to ${maxAgeSeconds} s in: ${message}`,
+        );
+        return true;
+      });
     });
   }
 

@@ -1,4 +1,4 @@
-/** The gateways of a relay, by rendezvous hashing. See docs/private-lookups.md. */
+/** The gateways of a relay, by rendezvous hashing. See docs/design/private-lookups.md. */
 import type { NodeAddress } from '../config.js';
 import { compareBytes, utf8ToBytes } from '../protocol/bytes.js';
 import { sha256 } from '../protocol/hash.js';

@@ -87,9 +87,11 @@ export class CircuitBreaker {
     const { latency, nowMillis, parameters } = this.context;
     this.#silentRetryCount = this.isOpen() ? this.#silentRetryCount + 1 : 0;
     if (!this.isOpen()) return;
+    // A client that sees handshakes can tell a shed connection from a refused one, as while it was offline.
+    const wasShed = this.#wasClosed && (this.isOverloaded() || parameters.preflightThreshold > 0);
     const doublingCount = Math.max(
       0,
-      this.#silentRetryCount - (latency.isLoaded() || this.#wasClosed ? 1 : PROMPT_RETRY_COUNT),
+      this.#silentRetryCount - (latency.isLoaded() || wasShed ? 1 : PROMPT_RETRY_COUNT),
     );
     this.#retryMillis =
       nowMillis +

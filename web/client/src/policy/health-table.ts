@@ -144,10 +144,10 @@ export class HealthTable {
 
   /** A silent node is always cancelled before its timeout, so this is how the table learns of it. */
   recordLateAttempt(node: NodeEntry): void {
-    const { latency, parameters } = this.context;
+    const { parameters } = this.context;
     const health = this.#getOrAddHealth(node.url);
     // Where all mirrors are often late, replacing one costs handshakes and gains nothing.
-    if (health.wasLate || !latency.isOftenLate())
+    if (health.wasLate || !this.context.expectsLateAnswers())
       this.extendPenalty(node, parameters.busySearchMillis);
     health.wasLate = true;
   }

@@ -7,8 +7,7 @@ import type { Attempt, Search } from './search.js';
 const FIRST_ROUND = 0;
 export const HEDGE_ROUND = 1;
 export const FAILOVER_ROUND = 2;
-const SECOND_FAILOVER_ROUND = 3;
-const FAILOVER_WIDTH = 2;
+export const SECOND_FAILOVER_ROUND = 3;
 const MIN_SCAN_WIDTH = 2;
 const SCAN_REPEAT_PERIOD = 8;
 /** Lengthens and spreads the rounds of thousands of pending lookups. */
@@ -38,7 +37,7 @@ export class LookupSchedule {
       ),
     );
     if (roundIndex === FIRST_ROUND) {
-      delayMillis = this.#startFirstRound(search);
+      delayMillis = Math.max(this.#startFirstRound(search), context.retryTimeout.getMillis());
     } else if (roundIndex === HEDGE_ROUND) {
       if (search.attemptsByUrl.size === 0) this.#startRetries(search, 1, 0);
       else if (context.hasSpareCapacity() && !latency.isAway())
@@ -204,23 +203,32 @@ export class LookupSchedule {
   }
 
   /**
-   * The nearby attempts usually answer before the second part, which then opens no distant
-   * connections. Where answers are often late, handshakes would slow the mirrors further, so the
-   * first part has a single attempt.
+   * Connects to no distant shield, because the handshakes of a lost region's clients would saturate
+   * the shields, which new clients need for their time proofs. Where answers are often late, the first
+   * part has a single attempt, which usually spares the others.
    */
   #startFailover(search: Search, isFirstPart: boolean): void {
-    const { directory, latency, parameters, selector } = this.context;
-    const width = Math.min(FAILOVER_WIDTH, parameters.distantWidth);
-    if (!latency.isOftenLate()) {
-      // The second part adds one distant mirror, and one distant shield.
-      this.#startRetries(search, 1, isFirstPart || directory.shields.length > 0 ? width : 1);
-    } else if (isFirstPart) {
-      const shield = selector.selectShield(search);
-      const isNearby = !!shield && shield.region === latency.getSearchRegion();
-      this.#tryRetry(search, isNearby ? shield : selector.selectNearby(search));
-    } else {
-      this.#startRetries(search, 1, width + 1);
-    }
+    const { latency, parameters, selector, table } = this.context;
+    const region = latency.getSearchRegion();
+    const isNarrow = isFirstPart && this.context.expectsLateAnswers();
+    const earlierCount = search.attemptCount;
+    if (!isNarrow) this.#tryRetry(search, selector.selectProven(search));
+    const shield = selector.selectShield(search);
+    const hasShield =
+      !!shield &&
+      (shield.region === region || table.isConnected(shield)) &&
+      this.#tryRetry(search, shield);
+    if (isNarrow && hasShield) return;
+    // Following a concurrent lookup's handshake is free, so without this limit each pending lookup would do so twice.
+    if (isFirstPart || this.context.budget.hasTokens())
+      this.#tryRetry(search, selector.selectNearby(search));
+    let distantCount = search.listAttempts().filter(({ node }) => node.region !== region).length;
+    // Without shields, later rounds succeed less often, so the second part adds one.
+    const extraCount = isFirstPart || this.context.directory.shields.length > 0 ? 0 : 1;
+    const width = isNarrow ? 0 : parameters.failoverWidth + extraCount;
+    while (distantCount < width && this.#tryRetry(search, selector.selectDistant(search)))
+      distantCount++;
+    if (search.attemptCount === earlierCount) this.#tryRetry(search, selector.selectAny(search));
   }
 
   /** A wide round finds a working mirror behind silent ones sooner, but after a refusal it would add to an overload. */
@@ -330,9 +338,9 @@ export class LookupSchedule {
   }
 
   #computeScanDelayMillis(): number {
-    const { breaker, parameters } = this.context;
+    const { breaker, parameters, retryTimeout } = this.context;
     return Math.max(
-      parameters.scanDelayMillis,
+      parameters.scanDelayMillis + 2 * retryTimeout.getMillis(),
       breaker.wasRecentlyRefused() ? parameters.overloadMillis : 0,
     );
   }
@@ -344,14 +352,25 @@ export class LookupSchedule {
   #tryRetry(search: Search, node: NodeEntry | undefined): boolean {
     const { context } = this;
     // A lookup that has asked every node can open no further connections, so the nodes' own backoffs pace it.
-    if (!node || !(context.breaker.allowsRetry(search) || context.selector.hasAskedAll(search)))
+    if (
+      !node ||
+      !context.retryTimeout.allowsRetry(search) ||
+      !(context.breaker.allowsRetry(search) || context.selector.hasAskedAll(search))
+    )
       return false;
     // Following a concurrent lookup costs no tokens, whether that still awaits the handshake or has had its answer.
+    // Nor does an open connection to a shield outside an overload, because silent mirrors can take every token.
+    const isOpenShield =
+      context.directory.isShield(node) &&
+      context.table.isConnected(node) &&
+      !context.breaker.wasRecentlyRefused();
     const isFree =
       context.budget.isConnecting(node) ||
-      (search.isUntried(node) && context.table.getHealth(node).answeredMillis > search.startMillis);
+      (search.isUntried(node) &&
+        (isOpenShield || context.table.getHealth(node).answeredMillis > search.startMillis));
     if (!isFree && !context.budget.trySpendTokens(context.needsConnection(node))) return false;
     context.breaker.recordRetry();
+    context.retryTimeout.recordRetry();
     context.startAttempt(search, node);
     return true;
   }

@@ -46,6 +46,8 @@ export class OriginSchedule {
     const awaitsOrigin = search.listAttempts().some(({ node }) => directory.isOrigin(node));
     if (
       nowMillis < search.originDueMillis ||
+      (search.attemptsByUrl.size > 0 &&
+        nowMillis - search.startMillis < 2 * context.retryTimeout.getMillis()) ||
       (awaitsDownloads && (search.hasExclusiveAttempt() || awaitsOrigin))
     )
       return false;

@@ -3,10 +3,12 @@ import type { Failure } from './failure.js';
 import { HealthTable } from './health-table.js';
 import type { LatencyEstimator } from './latency-estimator.js';
 import type { NodeDirectory, NodeEntry } from './node-directory.js';
+import { FAILOVER_ROUND, SECOND_FAILOVER_ROUND } from './lookup-schedule.js';
 import { NodeSelector } from './node-selector.js';
 import type { PolicyAction } from './policy-action.js';
 import type { PolicyParameters } from './policy-parameters.js';
 import { RetryBudget } from './retry-budget.js';
+import { RetryTimeout } from './retry-timeout.js';
 import type { Attempt, Search } from './search.js';
 import { SeededRandom } from './seeded-random.js';
 
@@ -22,12 +24,15 @@ export class PolicyContext {
   readonly selector: NodeSelector;
   readonly budget: RetryBudget;
   readonly breaker: CircuitBreaker;
+  readonly retryTimeout: RetryTimeout;
   readonly actions: PolicyAction[] = [];
   /** The number of lookups that await each node, in the order of the first. */
   readonly pendingByUrl = new Map<string, { readonly node: NodeEntry; count: number }>();
   lookupCount = 0;
   /** For how long lookups have been pending since one was answered. */
   stallMillis = 0;
+  /** The response time of the last authentic answer, which may still wait for a time proof. */
+  verifiedResponseMillis = 0;
   /** When a mirror or shield last said "busy" to any lookup, or closed its connection. */
   refusedMillis = 0;
   /** From when a client that the origin has answered starts its lookups there. */
@@ -45,16 +50,27 @@ export class PolicyContext {
     this.selector = new NodeSelector(this);
     this.budget = new RetryBudget(this);
     this.breaker = new CircuitBreaker(this);
+    this.retryTimeout = new RetryTimeout(this);
   }
 
   needsConnection(node: NodeEntry): boolean {
     return !this.table.isConnected(node) && !this.budget.isConnecting(node);
   }
 
-  /** Whether the client may spend the mirrors' capacity on hedges and probes. */
+  /** Whether the client may spend the capacity of the mirrors and of its link on hedges and probes. */
   hasSpareCapacity(): boolean {
-    const { latency, breaker } = this;
-    return !latency.isLoaded() && !breaker.wasRecentlyRefused() && !breaker.isOverloaded();
+    const { latency, breaker, retryTimeout } = this;
+    return (
+      !latency.isLoaded() &&
+      !retryTimeout.isRaised() &&
+      !breaker.wasRecentlyRefused() &&
+      !breaker.isOverloaded()
+    );
+  }
+
+  /** Whether a late answer is no sign of an outage. */
+  expectsLateAnswers(): boolean {
+    return this.latency.isOftenLate() || this.retryTimeout.isRaised();
   }
 
   /** Whether refusals, rather than lost nodes, explain why `search` has no answer. */
@@ -115,9 +131,20 @@ export class PolicyContext {
       !wasConnected &&
       !this.directory.isShield(node) &&
       preflightThreshold > 0 &&
-      search.attemptsByUrl.size >= preflightThreshold;
+      search.attemptsByUrl.size >= preflightThreshold &&
+      !this.#isFailoverOnFastLink(search);
     const isRepeat = search.countFailures(node) > 0 || search.hasBeenOvertaken;
-    const slowMillis = SLOW_TIMEOUT_FACTOR * attemptTimeoutMillis;
+    // A browser sees no progress in the handshakes of a lookup's first attempts.
+    const hasHiddenHandshake =
+      search.isLookup &&
+      !wasConnected &&
+      preflightThreshold > 0 &&
+      search.roundCount <= FAILOVER_ROUND;
+    const timeoutMillis = Math.max(
+      (hasHiddenHandshake ? 2 : 1) * attemptTimeoutMillis,
+      2 * this.retryTimeout.getMillis(),
+    );
+    const slowMillis = Math.max(SLOW_TIMEOUT_FACTOR * attemptTimeoutMillis, timeoutMillis);
     const needsConnection = this.needsConnection(node);
     if (needsConnection) this.budget.recordConnectionStart(node);
     search.attemptsByUrl.set(node.url, {
@@ -125,9 +152,9 @@ export class PolicyContext {
       wasConnected,
       opensConnection: needsConnection && !needsPreflight,
       hasPreflight: needsPreflight,
-      timeoutMillis: isRepeat || needsPreflight ? slowMillis : attemptTimeoutMillis,
+      timeoutMillis: isRepeat || needsPreflight ? slowMillis : timeoutMillis,
       startMillis: nowMillis,
-      deadlineMillis: nowMillis + (isRepeat ? slowMillis : attemptTimeoutMillis),
+      deadlineMillis: nowMillis + (isRepeat ? slowMillis : timeoutMillis),
     });
     search.attemptCount++;
     if (search.isLookup) {
@@ -164,17 +191,31 @@ export class PolicyContext {
   recordFailure(search: Search, attempt: Attempt, failure: Failure): void {
     const { node } = attempt;
     const failureCount = search.countFailures(node) + 1;
+    const firstFailedMillis =
+      search.failuresByUrl.get(node.url)?.firstFailedMillis ?? this.nowMillis;
     this.removeAttempt(search, attempt);
     search.failuresByUrl.delete(node.url);
     search.failuresByUrl.set(node.url, {
       node,
       failure,
       failureCount,
+      firstFailedMillis,
       failedMillis: this.nowMillis,
     });
     this.table.recordConnection(node, failure.kind !== 'unreachable');
     // A node that cannot get the time signed may still serve lookups.
     if (search.isLookup || failure.kind === 'forged')
       this.table.recordFailure(node, failure, attempt.startMillis);
+  }
+
+  /** A preflight protects a slow link from surplus downloads, and costs a round trip to another region. */
+  #isFailoverOnFastLink(search: Search): boolean {
+    return (
+      search.roundCount <= SECOND_FAILOVER_ROUND + 1 &&
+      this.latency.samplesMillis.length > 0 &&
+      this.latency.getRoundTripMillis() <= this.parameters.nearbyMillis &&
+      !this.retryTimeout.wasRecentlyLate() &&
+      !search.listAttempts().some(({ isResponding }) => isResponding)
+    );
   }
 }

@@ -1,4 +1,4 @@
-/** Every parameter of the selection policy. The table in docs/client.md explains each. */
+/** Every parameter of the selection policy. The table in docs/design/selection.md explains each. */
 export const DEFAULT_PARAMETERS = {
   keepAliveMillis: 170_000,
   hedgeMarginMillis: 15,
@@ -7,6 +7,7 @@ export const DEFAULT_PARAMETERS = {
   maxDelayMillis: 4000,
   raceWidth: 2,
   coldWidth: 2,
+  failoverWidth: 2,
   distantWidth: 8,
   preflightThreshold: 0,
   budgetTokens: 64,
@@ -39,6 +40,7 @@ export const BROWSER_PARAMETERS: PolicyParameters = {
   hedgeMarginMillis: 10,
   raceWidth: 1,
   coldWidth: 3,
+  failoverWidth: 4,
   distantWidth: 2,
   preflightThreshold: 3,
   maxConnectionStarts: 32,

@@ -6,6 +6,8 @@ export const MIN_INTERVAL_MILLIS = 1000;
 export const MAX_INTERVAL_MILLIS = 1_800_000;
 /** The longest interval of a client whose nearby region is lost. */
 const AWAY_INTERVAL_MILLIS = 8000;
+/** The interval while the `RetryTimeout` stays raised. */
+const SLOW_INTERVAL_MILLIS = 20_000;
 /** While the origin is stopped, every comparison of roots is a handshake that gains nothing. */
 const RECHECK_FACTOR = 3;
 const MAX_WIDTH = 3;
@@ -22,9 +24,12 @@ export class ProbeSchedule {
   readonly #suspectAgeMillis: number;
   #rootAgeMillis = 0;
   #lagDueMillis = 0;
+  #slowDueMillis = 0;
+  #slowProbeCount = 0;
   #wasProbeAsOld = false;
   #hasLeftOverload = false;
   #roundCount = 0;
+  #lastProbed: readonly NodeEntry[] = [];
 
   constructor(private readonly context: PolicyContext) {
     const { suspectAgeMillis } = context.parameters;
@@ -38,6 +43,7 @@ export class ProbeSchedule {
     this.intervalMillis = (this.#hasLeftOverload ? 8 : 1) * MIN_INTERVAL_MILLIS;
     this.dueMillis = this.context.nowMillis;
     this.#roundCount = 0;
+    this.#lastProbed = [];
     this.probedRegions.clear();
   }
 
@@ -53,15 +59,31 @@ export class ProbeSchedule {
       this.#lagDueMillis = nowMillis + MIN_INTERVAL_MILLIS;
       this.#startProbe(this.#selectIn(this.#wasProbeAsOld ? undefined : latency.currentRegion));
     }
+    if (!context.retryTimeout.isRaised()) {
+      this.#slowDueMillis = 0;
+    } else if (nowMillis >= this.#slowDueMillis) {
+      // Without hedges, only a probe tells a slow mirror or region from a slow link.
+      if (this.#slowDueMillis > 0)
+        this.#startProbe(
+          this.#selectIn(this.#slowProbeCount++ % 2 === 0 ? latency.homeRegion : undefined),
+        );
+      this.#slowDueMillis = nowMillis + SLOW_INTERVAL_MILLIS;
+    }
     // Probes would add handshakes to an overload, and an early return would renew it. The origin must
     // be left anyway, and one refusal does not keep a client on a shield.
     const mayProbe =
       context.hasSpareCapacity() ||
       context.prefersOrigin() ||
-      (directory.isShield(winner) && !latency.isLoaded() && !context.breaker.isOverloaded());
+      (directory.isShield(winner) &&
+        !latency.isLoaded() &&
+        !context.retryTimeout.isRaised() &&
+        !context.breaker.isOverloaded());
     if (nowMillis < this.dueMillis || !mayProbe) return;
     if (this.intervalMillis >= MAX_INTERVAL_MILLIS) this.probedRegions.clear();
+    if (latency.usesOrigin() && this.#lastProbed.some((mirror) => this.#wasSilent(mirror)))
+      this.#hasLeftOverload = false;
     const mirrors = this.#selectMirrors(winner, losers);
+    this.#lastProbed = mirrors;
     if (mirrors.length === 0 && this.probedRegions.size === 0) return;
     mirrors.forEach((mirror) => this.#startProbe(mirror));
     this.#roundCount++;
@@ -95,6 +117,9 @@ export class ProbeSchedule {
     const isNearer =
       roundTripMillis + MIN_GAIN_MILLIS < latency.getRoundTripMillis() ||
       (isHome && latency.isHomeConfigured && !isCurrentRegion);
+    // One timely answer keeps the least sample low, however late the current mirror's others are.
+    const isFaster =
+      (isHome || isCurrentRegion) && this.context.retryTimeout.exceedsRoundTrip(roundTripMillis);
     const isCurrentLagging =
       this.#rootAgeMillis >= this.#suspectAgeMillis && leadMillis > maxLagMillis;
     if (isCurrentLagging && current)
@@ -102,6 +127,7 @@ export class ProbeSchedule {
     if (
       isCurrentLagging ||
       isNearer ||
+      isFaster ||
       latency.usesOrigin() ||
       (!usesMirror && (isHome || isCurrentRegion))
     ) {
@@ -119,6 +145,15 @@ export class ProbeSchedule {
     }
     this.#recordNoGain(mirror);
     return false;
+  }
+
+  /** An overloaded mirror refuses a probe at once, so one that times out is no reason to probe slowly. */
+  #wasSilent(mirror: NodeEntry): boolean {
+    const { failureKind, failedMillis, attemptedMillis } = this.context.table.getHealth(mirror);
+    return (
+      failureKind === 'unreachable' &&
+      failedMillis - attemptedMillis >= this.context.parameters.maxDelayMillis
+    );
   }
 
   #recordNoGain(mirror: NodeEntry): void {
@@ -147,8 +182,10 @@ export class ProbeSchedule {
       const width = this.#roundCount === 0 && !usesMirror && !this.#hasLeftOverload ? MAX_WIDTH : 1;
       addSelected(isHomeTurn ? latency.homeRegion : otherRegion, width);
     }
+    // A queue on the client's link looks like distance.
     const isFar =
       !latency.isHomeConfigured &&
+      !this.context.retryTimeout.wasRecentlyLate() &&
       !latency.usesOrigin() &&
       Math.min(latency.getRoundTripMillis(), latency.homeRoundTripMillis) > parameters.nearbyMillis;
     for (const region of isFar ? directory.regions : []) {

@@ -37,9 +37,13 @@ export class RetryBudget {
     this.#tokenCount = Math.min(this.#tokenCount + count, this.context.parameters.budgetTokens);
   }
 
+  hasTokens(): boolean {
+    return this.#tokenCount > 0;
+  }
+
   /** The last token buys any attempt, so that cheap ones cannot starve new connections. */
   trySpendTokens(needsConnection: boolean): boolean {
-    if (this.#tokenCount <= 0 || (needsConnection && !this.allowsConnectionStart())) return false;
+    if (!this.hasTokens() || (needsConnection && !this.allowsConnectionStart())) return false;
     this.#tokenCount -= needsConnection ? CONNECTION_TOKENS : 1;
     return true;
   }

@@ -21,6 +21,7 @@ import { TimeSchedule } from './time-schedule.js';
 const PASS_COUNT = 2;
 /** From this multiple of `loadedQueueMillis`, a node is about to refuse, so the next lookups go to another. */
 const OVERFLOW_FACTOR = 8;
+const OUTAGE_SILENT_COUNT = 3;
 const MAX_STORED_STALL_MILLIS = 3_600_000;
 
 /** One client's choice of nodes, as a function from its state and an event to actions. It equals the Java class of this name. */
@@ -345,6 +346,10 @@ export class SelectionPolicy {
     const { latency, nowMillis, table } = this.#context;
     table.recordConnection(attempt.node, true);
     attempt.verified = { atMillis: nowMillis, queueMillis };
+    if (search.isLookup) {
+      this.#context.verifiedResponseMillis = nowMillis - attempt.startMillis;
+      this.#context.retryTimeout.recordVerified(attempt.startMillis);
+    }
     if (search.hasVerifiedAnswer) return;
     search.hasVerifiedAnswer = true;
     search.acceptingMillis = nowMillis;
@@ -416,6 +421,7 @@ export class SelectionPolicy {
       Math.min(sampleMillis, latency.getRoundTripMillis()),
     );
     latency.addSample(region, Math.min(sampleMillis, parameters.maxDelayMillis));
+    context.retryTimeout.recordResponse(atMillis - winner.startMillis);
     const losers = search.losers.filter(
       (loser) =>
         loser.node.region === region &&
@@ -483,7 +489,17 @@ export class SelectionPolicy {
       directory.isMirror(attempt.node) &&
       directory.regions.length > 1 &&
       attempt.node.region === latency.getSearchRegion();
-    breaker.recordRefusal(isBusy, attempt.startMillis > search.startMillis && !isRegional);
+    // Overloaded nodes refuse, so a refusal among silent attempts shows an outage rather than an overload.
+    const maxStartMillis = attempt.startMillis - this.#context.parameters.roundMillis;
+    const silentCount = search
+      .listAttempts()
+      .filter(
+        ({ isResponding, startMillis }) => !isResponding && startMillis <= maxStartMillis,
+      ).length;
+    breaker.recordRefusal(
+      isBusy,
+      attempt.startMillis > search.startMillis && !isRegional && silentCount < OUTAGE_SILENT_COUNT,
+    );
   }
 
   /** Whether a lookup has lasted as long as its failures warrant, and no node remains to be asked. */
@@ -510,8 +526,17 @@ export class SelectionPolicy {
   /** The failures of concurrent lookups count too, except refusals, which may depend on the query. */
   #hasFinallyFailed(search: Search, node: NodeEntry): boolean {
     const failed = search.failuresByUrl.get(node.url);
-    if (failed && (failed.failureCount >= PASS_COUNT || isTemporary(failed.failure))) return true;
     const { failureCount, failedMillis, failureKind } = this.#context.table.getHealth(node);
+    const { scanDelayMillis, unreachableSearchMillis } = this.#context.parameters;
+    // A mirror that the scan reaches late could otherwise fail twice within one short interruption.
+    if (
+      failed?.failure.kind === 'unreachable' &&
+      !this.#context.directory.isOrigin(node) &&
+      Math.max(failed.failedMillis, failedMillis) - failed.firstFailedMillis <
+        Math.min(scanDelayMillis, unreachableSearchMillis)
+    )
+      return false;
+    if (failed && (failed.failureCount >= PASS_COUNT || isTemporary(failed.failure))) return true;
     return (
       !search.attemptsByUrl.get(node.url)?.isResponding &&
       failureCount >= PASS_COUNT &&

@@ -42,7 +42,7 @@ export class TimeSchedule {
   /** An answer from `node` waits for the proof. */
   recordWaitingAnswer(search: Search, node: NodeEntry): void {
     if (search.isAwaited) return;
-    const { latency, nowMillis, parameters } = this.context;
+    const { latency, nowMillis, parameters, verifiedResponseMillis } = this.context;
     search.isAwaited = true;
     search.responderRegion ??= node.region;
     // The device may have been offline until now.
@@ -50,8 +50,14 @@ export class TimeSchedule {
       if (failure.kind === 'unreachable') search.failuresByUrl.delete(url);
     }
     if (search.isUntried(node)) this.context.startAttempt(search, node);
+    // The proof passes the same queues as the answer, so it may take as long.
+    const delayMillis = Math.min(
+      latency.getWarmDelayMillis() + RELAY_MILLIS,
+      parameters.roundMillis,
+    );
     search.roundDueMillis =
-      nowMillis + Math.min(latency.getWarmDelayMillis() + RELAY_MILLIS, parameters.roundMillis);
+      nowMillis +
+      Math.max(delayMillis, Math.min(verifiedResponseMillis, parameters.maxDelayMillis));
   }
 
   /** Returns when the search must be advanced again. */
@@ -62,7 +68,7 @@ export class TimeSchedule {
       const wasRefused = search.listFailures().some(({ failure }) => failure.kind === 'busy');
       if (!wasRefused && search.attemptsByUrl.size > 0 && nowMillis < search.roundDueMillis)
         return search.roundDueMillis;
-      this.#widenSearch(search);
+      this.#widenSearch(search, !wasRefused);
     }
     // One signer suffices while the others are down, cut off or restarting. The shields come first, to spare the origin.
     for (const signers of [directory.shields, directory.origins]) {
@@ -84,7 +90,7 @@ export class TimeSchedule {
   }
 
   /** These attempts do not wait for tokens, because the lookup cannot succeed without them, or only by a weaker fallback. */
-  #widenSearch(search: Search): void {
+  #widenSearch(search: Search, isLate: boolean): void {
     const { directory, nowMillis, parameters, selector } = this.context;
     search.roundCount++;
     search.roundDueMillis = nowMillis + parameters.roundMillis;
@@ -107,7 +113,12 @@ export class TimeSchedule {
       (node) => search.isUntried(node),
       search,
     );
-    if (signer && listAsked(search).every((node) => directory.isMirror(node)))
+    // The mirrors relay to the region's shield, so only another shield helps if that one is slow.
+    if (
+      signer &&
+      ((isLate && directory.isShield(signer)) ||
+        listAsked(search).every((node) => directory.isMirror(node)))
+    )
       this.context.startAttempt(search, signer);
   }
 }

@@ -1,4 +1,4 @@
-/** The rejection reasons of docs/protocol.md, shared with the test vectors. */
+/** The rejection reasons of docs/formats/protocol.md, shared with the test vectors. */
 export type RejectionReason =
   | 'malformed'
   | 'wrong_network'

@@ -36,7 +36,7 @@ export interface ProvenTime {
 }
 
 /**
- * Every acceptance rule of docs/protocol.md, with no I/O.
+ * Every acceptance rule of docs/formats/protocol.md, with no I/O.
  *
  * Instances are immutable: adopting a trust chain or accepting an answer returns the next
  * verifier. A rejection therefore cannot change trust state, and the caller can make the next

@@ -1,4 +1,4 @@
-/** The query for accepted roots, and the proof of their entries in the public log (docs/protocol.md). */
+/** The query for accepted roots, and the proof of their entries in the public log (docs/formats/protocol.md). */
 
 import { base64 } from '@scure/base';
 

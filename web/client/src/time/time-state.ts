@@ -1,5 +1,5 @@
 /**
- * What a client knows about the present, and every rule by which it bounds it (docs/time.md). All
+ * What a client knows about the present, and every rule by which it bounds it (docs/design/time.md). All
  * functions are pure, and expect a state that `advanceTo` has returned for their `now`. Shared
  * vectors: test-vectors/time-states.json.
  */
@@ -27,7 +27,7 @@ const RESUMED_SIGNING_MS = 5000;
 export const TIME_SOURCES = ['device_clock', 'stored_proof', 'delegated_proof', 'proof'] as const;
 
 /**
- * What an answer's freshness rests on (docs/time.md).
+ * What an answer's freshness rests on (docs/design/time.md).
  *
  * - `proof`: the origin's time proof, and a monotonic clock that has covered all time since.
  * - `delegated_proof`: the later of a shield's proof, carried likewise, and the device's own evidence.

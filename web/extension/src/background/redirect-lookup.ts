@@ -1,4 +1,4 @@
-/** The further queries for a host that is an alias or a marketplace (docs/sellers.md). */
+/** The further queries for a host that is an alias or a marketplace (docs/guides/sellers.md). */
 import {
   type AddressAnswer,
   type AddressOptions,

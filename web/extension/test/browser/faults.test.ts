@@ -113,7 +113,8 @@ describe('the extension', () => {
           faulty.releaseLookups();
           await waitUntil(async () => (await isCaught()) || (await listContents()).length > 1);
           honest.releaseLookups();
-          // After 8 s the badge reads "Cannot verify" although the search continues.
+          // After 8 s the badge reads "Cannot verify" although the search continues. The client's
+          // trickling-mirror.test.ts bounds that time.
           await badge.waitUntilVerified();
           const { lastError } = await session.readDiagnostics();
           assert.equal(lastError, initialError, 'the first search must find the answer');

@@ -34,6 +34,8 @@ export interface SessionOptions extends LaunchOptions {
   readonly profileDirectory?: string;
   /** A script that runs first at each start of the worker. */
   readonly workerPrelude?: string;
+  /** The same for the content script. */
+  readonly contentPrelude?: string;
   readonly reviewLinks?: ReviewLinks;
 }
 
@@ -72,14 +74,11 @@ export class ExtensionSession {
       await writeFile(manifestPath, options.editManifest(await readFile(manifestPath, 'utf8')));
     }
     for (const name of options.uiLanguage ? ['content', 'popup', 'consent'] : []) {
-      const path = join(directory, `${name}.js`);
       const stub = `chrome.i18n.getUILanguage = () => '${options.uiLanguage}';`;
-      await writeFile(path, stub + (await readFile(path, 'utf8')));
+      await prependScript(directory, name, stub);
     }
-    if (options.workerPrelude) {
-      const path = join(directory, 'background.js');
-      await writeFile(path, options.workerPrelude + (await readFile(path, 'utf8')));
-    }
+    await prependScript(directory, 'background', options.workerPrelude);
+    await prependScript(directory, 'content', options.contentPrelude);
     const profile = options.profileDirectory ?? createTemporaryDirectory();
     const launchBrowser = () =>
       (target === 'firefox' ? launchFirefox : launchChromium)(directory, profile, options);
@@ -188,6 +187,11 @@ export class ExtensionSession {
     );
     await (await target.worker())?.evaluate(expression);
   }
+}
+
+async function prependScript(directory: string, name: string, prelude = ''): Promise<void> {
+  const path = join(directory, `${name}.js`);
+  await writeFile(path, prelude + (await readFile(path, 'utf8')));
 }
 
 export async function evaluateInContentScript(page: Page, expression: string): Promise<void> {

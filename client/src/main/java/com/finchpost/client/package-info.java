@@ -1,5 +1,5 @@
 /**
- * The Java client. {@link com.finchpost.client.FinchpostClient} is its entry point; see docs/client.md.
+ * The Java client. {@link com.finchpost.client.FinchpostClient} is its entry point; see docs/guides/integration.md.
  *
  * <p>A lookup is a search over untrusted nodes. {@code policy} decides whom to ask and when, {@code selection} runs
  * those attempts, and {@code fetch} sends and verifies each. {@code QueryTask} then checks the answer's age with

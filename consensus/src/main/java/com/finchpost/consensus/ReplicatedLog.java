@@ -8,7 +8,7 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
-/** One node of a Raft group. Thread-safe. See docs/consensus.md. */
+/** One node of a Raft group. Thread-safe. See docs/design/consensus.md. */
 public interface ReplicatedLog extends AutoCloseable {
     /** The size limit of an entry, a reply and a peer request. */
     int MAX_ENTRY_BYTES = 16 << 20;

@@ -1,5 +1,5 @@
 /**
- * A replicated log on Apache Ratis. See docs/consensus.md.
+ * A replicated log on Apache Ratis. See docs/design/consensus.md.
  *
  * <p>A caller implements {@link com.finchpost.consensus.StateMachine} and appends to a
  * {@link com.finchpost.consensus.ReplicatedLog}. A failed append is either refused or of unknown outcome

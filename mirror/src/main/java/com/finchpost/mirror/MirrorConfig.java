@@ -23,7 +23,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The contents of {@code mirror.json}; see docs/volunteer.md.
+ * The contents of {@code mirror.json}; see docs/guides/volunteer.md.
  *
  * @param url the advertised base URL. If it is set, the mirror keeps its directory entry equal to this configuration
  * @param contact how the network's operator reaches the volunteer. Only the origin receives it

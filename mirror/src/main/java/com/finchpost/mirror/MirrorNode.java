@@ -190,6 +190,8 @@ public final class MirrorNode implements AutoCloseable {
 
     /** Starts to listen and returns at once. The mirror synchronises in the background. */
     public static MirrorNode start(MirrorConfig config, NodeRuntime runtime) throws IOException {
+        // The AOT cache's profiles give the optimising compiler work from the first class on.
+        BackgroundThreads.lowerPriorities();
         MerkleStore.loadNativeLibrary();
         Closer resources = Closer.create();
         try {

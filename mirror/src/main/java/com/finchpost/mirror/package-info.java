@@ -1,5 +1,6 @@
 /**
- * The volunteer mirror node. It is untrusted, and verifies what it receives as a client does. See docs/mirror.md.
+ * The volunteer mirror node. It is untrusted, and verifies what it receives as a client does. See
+ * docs/design/mirror.md.
  *
  * <p>{@link com.finchpost.mirror.MirrorNode} wires the parts to a replica. {@code sync} follows and relays the feed,
  * and {@code storage} applies it to the store. {@code repair} fetches whatever else the store lacks, and

@@ -63,7 +63,7 @@ import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
 
-/** One node of the origin: it wires the replicated log and its state machine to the HTTP APIs. See docs/origin.md. */
+/** One node of the origin: it wires the replicated log and its state machine to the HTTP APIs. See docs/design/origin.md. */
 public final class OriginNode implements AutoCloseable {
     private static final long PAGE_FILE_BYTES = 1L << 30;
     private static final int AUDIT_ROUNDS_PER_INTERVAL = 30;

@@ -1,5 +1,5 @@
 /**
- * The origin node: one member of the Raft group that takes writes and signs versions. See docs/origin.md.
+ * The origin node: one member of the Raft group that takes writes and signs versions. See docs/design/origin.md.
  *
  * <p>{@code write} batches transactions into the replicated log, and the leader appends a seal at each version
  * interval. Every node applies the log in {@code state}, and signs the same bytes. {@code VersionPublisher} gives a

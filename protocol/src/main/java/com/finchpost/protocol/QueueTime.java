@@ -5,7 +5,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The response header in which a node reports how long a lookup waits for its uplink or processor. It is an unsigned
- * hint. See docs/protocol.md.
+ * hint. See docs/formats/protocol.md.
  */
 public final class QueueTime {
     public static final String HEADER_NAME = "finchpost-queue-ms";

@@ -1,5 +1,6 @@
 /**
- * The formats that every party shares, and the verifier. No class does I/O or reads a clock. See docs/protocol.md.
+ * The formats that every party shares, and the verifier. No class does I/O or reads a clock. See
+ * docs/formats/protocol.md.
  *
  * <p>Trust flows one way. Offline keys sign a trust root ({@code trust}), which names the online key. That key signs
  * each version's root and manifest ({@code version}) and time proofs ({@code time}). A root commits to two Merkle trees

@@ -34,6 +34,10 @@ public record ReadyShards(int format, long latestVersion, int shardCount, Set<In
         return new ReadyShards(FORMAT, latestVersion, shardCount, shards);
     }
 
+    public boolean lacksMostShards() {
+        return 2 * shards.size() < shardCount;
+    }
+
     /** Returns whether all of {@code shard} is ready, where the caller divides the tree into {@code divisor} shards. */
     public boolean containsShard(int shard, int divisor) {
         return coversShard(shards, shardCount, shard, divisor);

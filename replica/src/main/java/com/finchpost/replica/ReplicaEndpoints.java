@@ -70,6 +70,7 @@ public final class ReplicaEndpoints {
         SectionLoader sections = new SectionLoader(
                 replica,
                 forwarder,
+                () -> readyShards.get().lacksMostShards(),
                 cache,
                 new BatchingExecutor(runtime.getScheduler(), runtime.getDiskExecutor()),
                 server.getMetrics());

@@ -10,7 +10,7 @@ import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The {@code server} object of a node's configuration. See docs/serving.md.
+ * The {@code server} object of a node's configuration. See docs/guides/serving.md.
  *
  * @param listen {@code host:port}; {@code [::]:443} covers IPv4 and IPv6, and port 0 selects a free port
  * @param tls certificate files; without {@code tls} and {@code acme}, {@code listen} must be a loopback address

@@ -2,7 +2,7 @@ package com.finchpost.server;
 
 import java.util.Locale;
 
-/** The share of a busy node that a route belongs to. See docs/serving.md. */
+/** The share of a busy node that a route belongs to. See docs/design/overload.md. */
 public enum TrafficClass {
     /** Health, metrics, status and administration. Served even when the monthly traffic cap is exhausted. */
     OPERATIONS,

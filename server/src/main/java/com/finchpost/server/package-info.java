@@ -4,6 +4,6 @@
  * receives a complete request and returns a future of an immutable response; it never sees the HTTP version.
  *
  * <p>Every client is untrusted. {@code connection} parses and writes, {@code admission} decides what is served and charges
- * each client for its memory and bytes, and {@code tls} supplies certificates. See docs/serving.md.
+ * each client for its memory and bytes, and {@code tls} supplies certificates. See docs/design/overload.md.
  */
 package com.finchpost.server;

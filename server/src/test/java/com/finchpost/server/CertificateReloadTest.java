@@ -8,6 +8,11 @@ import com.finchpost.server.tls.CertificateAuthority;
 import com.finchpost.server.tls.ServerTls;
 import com.finchpost.transport.HttpTransport;
 import com.google.common.base.Splitter;
+import io.netty.buffer.ByteBufAllocator;
+import io.netty.channel.embedded.EmbeddedChannel;
+import io.netty.handler.ssl.OpenSslEngine;
+import io.netty.handler.ssl.ReferenceCountedOpenSslEngine;
+import io.netty.handler.ssl.SslHandler;
 import java.math.BigInteger;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -49,7 +54,21 @@ class CertificateReloadTest extends ServerFixture {
         await().atMost(TIMEOUT)
                 .ignoreExceptions()
                 .until(() -> sendGet(newClient, server, "/hello").join().status() == 200);
+        // Releases the server's reference to the previous TLS context.
+        System.gc();
+        assertThat(sendGet(newClient, server, "/hello").join().status()).isEqualTo(200);
         assertThat(sendGet(oldClient, server, "/hello").join().status()).isEqualTo(200);
+    }
+
+    @Test
+    void closedConnectionReleasesItsEngineWithoutAFinalizer() throws Exception {
+        SslHandler handler = (SslHandler) loadValidCertificate().createHandler(ByteBufAllocator.DEFAULT);
+        var engine = (ReferenceCountedOpenSslEngine) handler.engine();
+        assertThat(engine).isNotInstanceOf(OpenSslEngine.class);
+
+        new EmbeddedChannel(handler).finishAndReleaseAll();
+
+        assertThat(engine.refCnt()).isZero();
     }
 
     @Test

@@ -1,6 +1,7 @@
 package com.finchpost.server;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
+import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
@@ -23,6 +24,7 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.stream.IntStream;
@@ -36,8 +38,18 @@ import org.junit.jupiter.params.provider.ValueSource;
 class RequestLimitsTest extends ServerFixture {
     private static final ServerConfig SHORT_TIMEOUT =
             ServerConfig.ofLoopback(0).withLimits(new ServerConfig.Limits(null, null, 1000));
+    private static final ServerConfig LONG_TIMEOUT =
+            ServerConfig.ofLoopback(0).withLimits(new ServerConfig.Limits(null, null, 600_000));
     private static final Response LARGE_RESPONSE = Response.ofBinary(new byte[16 << 20]);
     private static final String HELLO = "GET /hello HTTP/1.0\r\n\r\n";
+
+    /** HEADERS for {@code HEAD /index.html}, and RST_STREAM. The argument is the stream id. */
+    private static final String HEAD_INDEX_FRAME = "000008 01 05 %1$08x 020448454144 8685";
+
+    private static final String RESET_FRAME = "000004 03 00 %1$08x 00000008";
+
+    /** Keeps a flood below the limit of resets, which would also close the connection. */
+    private static final int MAX_FLOOD_STREAM_ID = 38_000;
 
     @Test
     void http1ConnectionOutlastsTheRequestTimeoutAfterItsFirstResponse() throws IOException {
@@ -131,6 +143,13 @@ class RequestLimitsTest extends ServerFixture {
         awaitMetric(server, "finchpost_http_connections", 0);
     }
 
+    @Test
+    void connectionWithoutClientHelloTimesOut() throws Exception {
+        HttpServer server = startServer(createTlsConfig().withLimits(SHORT_TIMEOUT.limits()));
+        assertThat(exchangeRawText(server, "")).isEmpty();
+        awaitMetric(server, "finchpost_http_connections", 0);
+    }
+
     @ParameterizedTest
     @ValueSource(strings = {"", "GET /hello HTTP/1.1\r\n\r\n"})
     void tricklingHeadersDoNotExtendTheTimeout(String earlierRequest) throws Exception {
@@ -172,32 +191,52 @@ class RequestLimitsTest extends ServerFixture {
     }
 
     @Test
-    void http2ClientThatResetsStreamsWithoutReadingIsDisconnected() throws Exception {
-        HttpServer server =
-                startServer(ServerConfig.ofLoopback(0).withLimits(new ServerConfig.Limits(null, null, 600_000)));
-        server.getRouter().get("/", TrafficClass.CLIENT, request -> LARGE_RESPONSE.toFuture());
-        Socket socket = openSocket(server, "127.0.0.1");
-        OutputStream output = socket.getOutputStream();
-        output.write("PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n".getBytes(US_ASCII));
-        // SETTINGS and WINDOW_UPDATE for 1 GiB windows, then a GET whose response fills the socket buffers.
-        writeHex(
-                output,
-                "000006 04 00 00000000 0004 40000000" + "000004 08 00 00000000 40000000"
-                        + "000003 01 05 00000001 828684");
-        await().atMost(TIMEOUT).until(() -> socket.getInputStream().available() > 1024);
+    void http2ClientThatResetsUnroutedStreamsWithoutReadingIsDisconnected() throws Exception {
+        HttpServer server = startServer(LONG_TIMEOUT);
+        OutputStream output = openStalledHttp2Connection(server);
         try {
-            for (int streamId = 3; streamId < 38_000; streamId += 2) {
-                // HEADERS for HEAD /index.html, then RST_STREAM. The path has no route, so the 404 is written at once.
-                // A saturated event loop would queue a routed request, and the reset would cancel it without a
-                // response.
-                writeHex(
-                        output,
-                        "000008 01 05 %1$08x 020448454144 8685 000004 03 00 %1$08x 00000008".formatted(streamId));
+            for (int streamId = 3; streamId < MAX_FLOOD_STREAM_ID; streamId += 2) {
+                // The 404 is written at once, also by a saturated event loop.
+                writeHex(output, (HEAD_INDEX_FRAME + RESET_FRAME).formatted(streamId));
             }
         } catch (IOException _) {
             // The server has already closed the connection.
         }
-        awaitMetric(server, "finchpost_http_accepted_connections_total", 1);
+        awaitMetric(server, "finchpost_http_connections", 0);
+    }
+
+    @Test
+    void http2ClientThatResetsRoutedStreamsWithoutReadingIsDisconnected() throws Exception {
+        HttpServer server = startServer(LONG_TIMEOUT);
+        LongAdder handledCount = new LongAdder();
+        server.getRouter().get("/index.html", TrafficClass.CLIENT, _ -> {
+            handledCount.increment();
+            return LARGE_RESPONSE.toFuture();
+        });
+        OutputStream output = openStalledHttp2Connection(server);
+        Metrics metrics = server.getMetrics();
+        int batchSize = 100;
+        try {
+            for (int sentCount = batchSize; 2 * sentCount < MAX_FLOOD_STREAM_ID; sentCount += batchSize) {
+                int requestCount = sentCount;
+                List<Integer> streamIds = IntStream.range(sentCount - batchSize, sentCount)
+                        .mapToObj(index -> 3 + 2 * index)
+                        .toList();
+                writeHex(
+                        output,
+                        streamIds.stream().map(HEAD_INDEX_FRAME::formatted).collect(joining()));
+                // A saturated event loop queues a routed request, and an earlier reset would prevent its response.
+                await().atMost(TIMEOUT)
+                        .pollInterval(Duration.ofMillis(1))
+                        .until(() -> metrics.getTotal("finchpost_http_connections") == 0
+                                || handledCount.sum() + metrics.getTotal("finchpost_http_shed_requests_total")
+                                        >= requestCount);
+                writeHex(output, streamIds.stream().map(RESET_FRAME::formatted).collect(joining()));
+            }
+        } catch (IOException _) {
+            // The server has already closed the connection.
+        }
+        assertThat(handledCount.sum()).isPositive();
         awaitMetric(server, "finchpost_http_connections", 0);
     }
 
@@ -311,6 +350,25 @@ class RequestLimitsTest extends ServerFixture {
     }
 
     @Test
+    void saturatedLastResortNodeCompletesEveryHandshakeOfASharedAddress() throws Exception {
+        HttpServer server = startServer(createTlsConfig().withUplinkMbps(0.5));
+        server.useLastResortHandshakeShare();
+        server.getTrafficMeter().recordSent(100_000_000);
+
+        var responses = Stream.generate(() -> sendGet(createBrowserTransport("127.0.1.1"), server, "/hello"))
+                .limit(20)
+                .toList();
+
+        // The address's further connections have a share of their own, which the backlog does not use up.
+        assertThat(responses)
+                .map(CompletableFuture::join)
+                .allMatch(response ->
+                        response.status() == 200 || response.getRetryAfter().isPresent())
+                .anyMatch(response -> response.getRetryAfter().isPresent());
+        awaitMetric(server, "finchpost_http_refused_connections_total", 0);
+    }
+
+    @Test
     void damagedTrafficCountIsReplacedByTheProRataShare() throws Exception {
         Files.writeString(directory.resolve("monthly-traffic"), "finchpost traffic 1\n2030-96 5\n");
         NodeRuntime afterTenDays =
@@ -352,6 +410,22 @@ class RequestLimitsTest extends ServerFixture {
                         .join()
                         .status())
                 .isEqualTo(200);
+    }
+
+    /** Returns the output of a connection whose socket buffers are full of a response that the client does not read. */
+    private OutputStream openStalledHttp2Connection(HttpServer server) throws IOException {
+        server.getRouter().get("/", TrafficClass.CLIENT, _ -> LARGE_RESPONSE.toFuture());
+        Socket socket = openSocket(server, "127.0.0.1");
+        OutputStream output = socket.getOutputStream();
+        output.write("PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n".getBytes(US_ASCII));
+        // SETTINGS and WINDOW_UPDATE for 1 GiB windows, then GET /.
+        writeHex(
+                output,
+                "000006 04 00 00000000 0004 40000000" + "000004 08 00 00000000 40000000"
+                        + "000003 01 05 00000001 828684");
+        await().atMost(TIMEOUT).until(() -> socket.getInputStream().available() > 1024);
+        awaitMetric(server, "finchpost_http_connections", 1);
+        return output;
     }
 
     private static void writeHex(OutputStream output, String hex) throws IOException {

@@ -16,7 +16,7 @@ import java.nio.file.Path;
 import javax.net.ssl.SSLContext;
 import org.junit.jupiter.api.Test;
 
-/** Runs the nginx configuration of docs/serving.md. */
+/** Runs the nginx configuration of docs/guides/serving.md. */
 class ReverseProxySampleTest extends ServerFixture {
     private static final Path NGINX = Path.of("/usr/sbin/nginx");
 
@@ -26,7 +26,7 @@ class ReverseProxySampleTest extends ServerFixture {
         createTlsConfig();
         HttpServer mirror = startServer(ServerConfig.ofLoopback(0));
         int port = LoopbackPorts.findFreePort();
-        String manual = Files.readString(Path.of("../docs/serving.md"));
+        String manual = Files.readString(Path.of("../docs/guides/serving.md"));
         int start = manual.indexOf('\n', manual.indexOf("```nginx"));
         String sample = manual.substring(start, manual.indexOf("```", start))
                 .replace("listen 443", "listen 127.0.0.1:" + port)

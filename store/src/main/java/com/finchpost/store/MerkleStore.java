@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * A data tree, a directory tree and a metadata key space on disk, changed atomically by one transaction at a time and
  * read through snapshots. Thread-safe. The store is a plain record set that knows its own bucket hashes; versions are
- * its callers' concern. See docs/storage.md.
+ * its callers' concern. See docs/design/storage.md.
  */
 public final class MerkleStore implements AutoCloseable {
     private static final Duration MIN_REOPEN_INTERVAL = Duration.ofSeconds(3);

@@ -1,5 +1,5 @@
 /**
- * A Merkle store on RocksDB, which origin nodes and mirrors share. See docs/storage.md.
+ * A Merkle store on RocksDB, which origin nodes and mirrors share. See docs/design/storage.md.
  *
  * <p>A {@link com.finchpost.store.MerkleStore} holds the data tree, the directory tree and unsigned metadata. One
  * {@code WriteTransaction} at a time changes them atomically, and readers use reference-counted {@code StoreSnapshot}s.

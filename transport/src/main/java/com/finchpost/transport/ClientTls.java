@@ -29,7 +29,7 @@ import org.jspecify.annotations.Nullable;
 public final class ClientTls {
     /**
      * Each role offers the same cipher suites in another order. A node reserves handshakes for each order that it sees, so
-     * that a stampede in one role does not lock out the others (docs/serving.md).
+     * that a stampede in one role does not lock out the others (docs/design/overload.md).
      */
     public enum Role {
         LOOKUP(0, 0),

@@ -5,7 +5,7 @@ import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A byte range of a split response, written as {@code ID OFFSET LENGTH}. See "Bulk transfers" in docs/serving.md.
+ * A byte range of a split response, written as {@code ID OFFSET LENGTH}. See "Bulk transfers" in docs/formats/nodes.md.
  *
  * <p>In the response to a bulk request, it is the range that the server has kept. In a request, it selects a part of that
  * range, and the response repeats it. A request for length 0 releases the kept range.

@@ -19,13 +19,22 @@ public final class TlsSettings {
         return text.replace("\uFEFF", "").replace("-----BEGIN ", "\n-----BEGIN ");
     }
 
-    /** Builds a BoringSSL context for TLS 1.3 and 1.2, with AEAD ciphers only, that prefers HTTP/2. */
-    public static SslContext buildContext(SslContextBuilder builder) throws SSLException {
-        return buildContext(builder, Http2SecurityUtil.CIPHERS);
+    /**
+     * Builds a BoringSSL context for TLS 1.3 and 1.2, with AEAD ciphers only, that prefers HTTP/2. The caller releases it,
+     * and must add each of its handlers to a pipeline. In return, its engines have no finalizer, for which the collector
+     * would copy every closed connection (journal/shield-connections.md).
+     */
+    public static SslContext buildReferenceCountedContext(SslContextBuilder builder) throws SSLException {
+        return buildContext(builder, SslProvider.OPENSSL_REFCNT, Http2SecurityUtil.CIPHERS);
     }
 
     static SslContext buildContext(SslContextBuilder builder, List<String> cipherSuites) throws SSLException {
-        return builder.sslProvider(SslProvider.OPENSSL)
+        return buildContext(builder, SslProvider.OPENSSL, cipherSuites);
+    }
+
+    private static SslContext buildContext(SslContextBuilder builder, SslProvider provider, List<String> cipherSuites)
+            throws SSLException {
+        return builder.sslProvider(provider)
                 .protocols("TLSv1.3", "TLSv1.2")
                 .ciphers(cipherSuites, SupportedCipherSuiteFilter.INSTANCE)
                 .applicationProtocolConfig(new ApplicationProtocolConfig(

@@ -103,7 +103,7 @@ public final class DiffCommand extends PrintingCommand implements Callable<Integ
         }
         if (unconvertedCount > 0) {
             printNotice("left " + unconvertedCount
-                    + " published reviews unconverted; see 'Converting stored ids' in docs/database.md");
+                    + " published reviews unconverted; see 'Converting stored ids' in docs/guides/database.md");
         }
         return skippedCount == 0 && unconvertedCount == 0 ? 0 : 1;
     }

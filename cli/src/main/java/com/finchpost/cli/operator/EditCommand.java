@@ -2,7 +2,9 @@ package com.finchpost.cli.operator;
 
 import com.finchpost.cli.terminal.PrintingCommand;
 import com.finchpost.client.write.WriteClient;
+import com.finchpost.protocol.company.AscendingIds;
 import com.finchpost.protocol.company.CompanyId;
+import com.finchpost.protocol.company.CompanyKeys;
 import com.finchpost.protocol.write.Guard;
 import com.finchpost.protocol.write.Precondition;
 import com.finchpost.protocol.write.Transaction;
@@ -30,7 +32,7 @@ abstract class EditCommand extends PrintingCommand {
         }
         String reason = transaction
                 .findFailedPrecondition(result)
-                .map(Precondition::describeFailure)
+                .map(EditCommand::describeFailure)
                 .or(() -> Guard.TAKEDOWNS
                         .findRefusedOperation(transaction, result)
                         .map(put -> "'%s' of %s was taken down (--allow-reused-id accepts it)"
@@ -49,5 +51,18 @@ abstract class EditCommand extends PrintingCommand {
             case REFUSED -> throw new IllegalArgumentException(reason + "; nothing was changed");
             case UNKNOWN -> throw new IOException("the edit may or may not apply; " + retryAdvice + ": " + reason);
         }
+    }
+
+    /** A missing review is often named by its database id, while its record has the converted id. */
+    private static String describeFailure(Precondition precondition) {
+        String key = precondition.key();
+        boolean mayNeedConversion = Boolean.TRUE.equals(precondition.exists())
+                && key.startsWith(CompanyKeys.REVIEW_PREFIX)
+                && AscendingIds.isConvertible(key)
+                && !AscendingIds.isConverted(key);
+        return precondition.describeFailure()
+                + (mayNeedConversion
+                        ? " ('finchpost lookup' shows the keys; a database's id may need --ascending-ids)"
+                        : "");
     }
 }

@@ -28,7 +28,7 @@ public final class NetworkCommand extends PrintingCommand {
                             names = "--spec",
                             required = true,
                             paramLabel = "FILE",
-                            description = "The network.json that lists the origin nodes; see docs/operator.md.")
+                            description = "The network.json that lists the origin nodes; see docs/guides/operator.md.")
                     Path specFile,
             @Option(
                             names = "--directory",

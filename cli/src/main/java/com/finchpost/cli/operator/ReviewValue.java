@@ -18,7 +18,7 @@ final class ReviewValue {
             names = "--value",
             required = true,
             paramLabel = "TEXT",
-            description = "The review, usually JSON; see docs/moderator.md.")
+            description = "The review, usually JSON; see docs/guides/moderator.md.")
     private @Nullable String text;
 
     @Option(

@@ -3,7 +3,7 @@ package com.finchpost.cli.terminal;
 import com.finchpost.store.bulk.InputRules;
 import picocli.CommandLine.Option;
 
-/** The flags of every command that reads records or edits; see docs/moderator.md. */
+/** The flags of every command that reads records or edits; see docs/guides/moderator.md. */
 public final class InputOptions {
     @Option(names = "--allow-any-key", description = "Accept keys other than score and review/ID.")
     private boolean allowAnyKey;

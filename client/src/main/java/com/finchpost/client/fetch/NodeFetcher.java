@@ -36,8 +36,8 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The HTTP requests of docs/protocol.md. Each method blocks, is cancelled by an interrupt, and returns only what a
- * trusted key signed. Freshness and the final floor check are left to the caller. Thread-safe.
+ * The HTTP requests of docs/formats/protocol.md. Each method blocks, is cancelled by an interrupt, and returns only
+ * what a trusted key signed. Freshness and the final floor check are left to the caller. Thread-safe.
  */
 public final class NodeFetcher {
     private static final Base64.Encoder BASE64URL = Base64.getUrlEncoder().withoutPadding();

@@ -94,8 +94,10 @@ final class CircuitBreaker {
     void recordRetry() {
         silentRetryCount = isOpen() ? silentRetryCount + 1 : 0;
         if (isOpen()) {
+            // A client that sees handshakes can tell a shed connection from a refused one, as while it was offline.
+            boolean wasShed = wasClosed && (isOverloaded() || context.parameters.preflightThreshold() > 0);
             int doublingCount = Math.clamp(
-                    silentRetryCount - (context.latency.isLoaded() || wasClosed ? 1 : PROMPT_RETRY_COUNT), 0, 4);
+                    silentRetryCount - (context.latency.isLoaded() || wasShed ? 1 : PROMPT_RETRY_COUNT), 0, 4);
             retryMillis = context.nowMillis
                     + Math.min((long) context.parameters.roundMillis() << doublingCount, MAX_BACKOFF_MILLIS);
         }

@@ -153,7 +153,7 @@ final class HealthTable {
     void recordLateAttempt(NodeAddress node) {
         NodeHealth health = getOrAddHealth(node.url());
         // Where all mirrors are often late, replacing one costs handshakes and gains nothing.
-        if (health.wasLate || !context.latency.isOftenLate()) {
+        if (health.wasLate || !context.expectsLateAnswers()) {
             extendPenalty(node, context.parameters.busySearchMillis());
         }
         health.wasLate = true;

@@ -12,9 +12,8 @@ final class LookupSchedule {
     static final int FIRST_ROUND = 0;
     static final int HEDGE_ROUND = 1;
     static final int FAILOVER_ROUND = 2;
+    static final int SECOND_FAILOVER_ROUND = 3;
 
-    private static final int SECOND_FAILOVER_ROUND = 3;
-    private static final int FAILOVER_WIDTH = 2;
     private static final int MIN_SCAN_WIDTH = 2;
     private static final int SCAN_REPEAT_PERIOD = 8;
 
@@ -49,7 +48,7 @@ final class LookupSchedule {
                 context.random.drawInteger(
                         Math.min(ROUND_MILLIS_PER_LOOKUP * context.lookupCount, 2L * parameters.maxDelayMillis())));
         if (roundIndex == FIRST_ROUND) {
-            delayMillis = startFirstRound(search);
+            delayMillis = Math.max(startFirstRound(search), context.retryTimeout.getMillis());
         } else if (roundIndex == HEDGE_ROUND) {
             if (search.attemptsByUrl.isEmpty()) {
                 startRetries(search, 1, 0);
@@ -210,21 +209,39 @@ final class LookupSchedule {
     }
 
     /**
-     * The nearby attempts usually answer before the second part, which then opens no distant connections. Where answers are often
-     * late, handshakes would slow the mirrors further, so the first part has a single attempt.
+     * Connects to no distant shield, because the handshakes of a lost region's clients would saturate the shields, which new clients need
+     * for their time proofs. Where answers are often late, the first part has a single attempt, which usually spares the others.
      */
     private void startFailover(Search search, boolean isFirstPart) {
-        int width = Math.min(FAILOVER_WIDTH, parameters.distantWidth());
-        if (!latency.isOftenLate()) {
-            // The second part adds one distant mirror, and one distant shield.
-            startRetries(
-                    search, 1, isFirstPart || !context.directory.getShields().isEmpty() ? width : 1);
-        } else if (isFirstPart) {
-            NodeAddress shield = selector.selectShield(search);
-            boolean isNearby = shield != null && shield.region().equals(latency.getSearchRegion());
-            tryRetry(search, isNearby ? shield : selector.selectNearby(search));
-        } else {
-            startRetries(search, 1, width + 1);
+        String region = latency.getSearchRegion();
+        boolean isNarrow = isFirstPart && context.expectsLateAnswers();
+        int earlierCount = search.attemptCount;
+        if (!isNarrow) {
+            tryRetry(search, selector.selectProven(search));
+        }
+        NodeAddress shield = selector.selectShield(search);
+        boolean hasShield = shield != null
+                && (shield.region().equals(region) || table.isConnected(shield))
+                && tryRetry(search, shield);
+        if (isNarrow && hasShield) {
+            return;
+        }
+        // Following a concurrent lookup's handshake is free, so without this limit each pending lookup would do so
+        // twice.
+        if (isFirstPart || context.budget.hasTokens()) {
+            tryRetry(search, selector.selectNearby(search));
+        }
+        long distantCount = search.attemptsByUrl.values().stream()
+                .filter(attempt -> !attempt.node.region().equals(region))
+                .count();
+        // Without shields, later rounds succeed less often, so the second part adds one.
+        int extraCount = isFirstPart || !context.directory.getShields().isEmpty() ? 0 : 1;
+        int width = isNarrow ? 0 : parameters.failoverWidth() + extraCount;
+        while (distantCount < width && tryRetry(search, selector.selectDistant(search))) {
+            distantCount++;
+        }
+        if (search.attemptCount == earlierCount) {
+            tryRetry(search, selector.selectAny(search));
         }
     }
 
@@ -333,7 +350,8 @@ final class LookupSchedule {
 
     private long computeScanDelayMillis() {
         return Math.max(
-                parameters.scanDelayMillis(), context.breaker.wasRecentlyRefused() ? parameters.overloadMillis() : 0);
+                parameters.scanDelayMillis() + 2 * context.retryTimeout.getMillis(),
+                context.breaker.wasRecentlyRefused() ? parameters.overloadMillis() : 0);
     }
 
     private void startIfPresent(Search search, @Nullable NodeAddress node) {
@@ -344,16 +362,23 @@ final class LookupSchedule {
 
     private boolean tryRetry(Search search, @Nullable NodeAddress node) {
         // A lookup that has asked every node can open no further connections, so the nodes' own backoffs pace it.
-        if (node == null || !(context.breaker.allowsRetry(search) || selector.hasAskedAll(search))) {
+        if (node == null
+                || !context.retryTimeout.allowsRetry(search)
+                || !(context.breaker.allowsRetry(search) || selector.hasAskedAll(search))) {
             return false;
         }
         // Following a concurrent lookup costs no tokens, whether that still awaits the handshake or has had its answer.
+        // Nor does an open connection to a shield outside an overload, because silent mirrors can take every token.
+        boolean isOpenShield =
+                context.directory.isShield(node) && table.isConnected(node) && !context.breaker.wasRecentlyRefused();
         boolean isFree = context.budget.isConnecting(node)
-                || (search.isUntried(node) && table.getHealth(node).answeredMillis > search.startMillis);
+                || (search.isUntried(node)
+                        && (isOpenShield || table.getHealth(node).answeredMillis > search.startMillis));
         if (!isFree && !context.budget.trySpendTokens(context.needsConnection(node))) {
             return false;
         }
         context.breaker.recordRetry();
+        context.retryTimeout.recordRetry();
         context.startAttempt(search, node);
         return true;
     }

@@ -33,6 +33,8 @@ final class OriginSchedule {
     private boolean isDue(Search search, boolean awaitsDownloads) {
         NodeDirectory directory = context.directory;
         if (context.nowMillis < search.originDueMillis
+                || (!search.attemptsByUrl.isEmpty()
+                        && context.nowMillis - search.startMillis < 2 * context.retryTimeout.getMillis())
                 || (awaitsDownloads && (search.hasExclusiveAttempt() || awaitsOrigin(search)))) {
             return false;
         }

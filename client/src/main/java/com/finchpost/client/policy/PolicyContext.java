@@ -27,6 +27,7 @@ final class PolicyContext {
     final NodeSelector selector;
     final RetryBudget budget;
     final CircuitBreaker breaker;
+    final RetryTimeout retryTimeout;
     final List<PolicyAction> actions = new ArrayList<>();
 
     /** The number of lookups that await each node, in the order of the first. */
@@ -38,6 +39,9 @@ final class PolicyContext {
 
     /** For how long lookups have been pending since one was answered. */
     long stallMillis;
+
+    /** The response time of the last authentic answer, which may still wait for a time proof. */
+    long verifiedResponseMillis;
 
     /** When a mirror or shield last said "busy" to any lookup, or closed its connection. */
     long refusedMillis;
@@ -56,15 +60,24 @@ final class PolicyContext {
         selector = new NodeSelector(this);
         budget = new RetryBudget(this);
         breaker = new CircuitBreaker(this);
+        retryTimeout = new RetryTimeout(this);
     }
 
     boolean needsConnection(NodeAddress node) {
         return !table.isConnected(node) && !budget.isConnecting(node);
     }
 
-    /** Returns whether the client may spend the mirrors' capacity on hedges and probes. */
+    /** Returns whether the client may spend the capacity of the mirrors and of its link on hedges and probes. */
     boolean hasSpareCapacity() {
-        return !latency.isLoaded() && !breaker.wasRecentlyRefused() && !breaker.isOverloaded();
+        return !latency.isLoaded()
+                && !retryTimeout.isRaised()
+                && !breaker.wasRecentlyRefused()
+                && !breaker.isOverloaded();
+    }
+
+    /** Returns whether a late answer is no sign of an outage. */
+    boolean expectsLateAnswers() {
+        return latency.isOftenLate() || retryTimeout.isRaised();
     }
 
     /** Returns whether refusals, rather than lost nodes, explain why {@code search} has no answer. */
@@ -111,10 +124,17 @@ final class PolicyContext {
                 && !isConnected
                 && !directory.isShield(node)
                 && parameters.preflightThreshold() > 0
-                && search.attemptsByUrl.size() >= parameters.preflightThreshold();
+                && search.attemptsByUrl.size() >= parameters.preflightThreshold()
+                && !isFailoverOnFastLink(search);
         boolean isRepeat = search.countFailures(node) > 0 || search.hasBeenOvertaken;
-        long timeoutMillis = parameters.attemptTimeoutMillis();
-        long slowMillis = SLOW_TIMEOUT_FACTOR * timeoutMillis;
+        // A browser sees no progress in the handshakes of a lookup's first attempts.
+        boolean hasHiddenHandshake = search.isLookup
+                && !isConnected
+                && parameters.preflightThreshold() > 0
+                && search.roundCount <= LookupSchedule.FAILOVER_ROUND;
+        long timeoutMillis = Math.max(
+                (hasHiddenHandshake ? 2L : 1L) * parameters.attemptTimeoutMillis(), 2 * retryTimeout.getMillis());
+        long slowMillis = Math.max(SLOW_TIMEOUT_FACTOR * (long) parameters.attemptTimeoutMillis(), timeoutMillis);
         var attempt = new Attempt(
                 node, isConnected, needsPreflight, isRepeat || needsPreflight ? slowMillis : timeoutMillis, nowMillis);
         attempt.deadlineMillis = nowMillis + (isRepeat ? slowMillis : timeoutMillis);
@@ -129,6 +149,15 @@ final class PolicyContext {
             pendingCountsByNode.merge(node, 1, Integer::sum);
         }
         actions.add(new StartAttempt(search.id, node, needsPreflight));
+    }
+
+    /** A preflight protects a slow link from surplus downloads, and costs a round trip to another region. */
+    private boolean isFailoverOnFastLink(Search search) {
+        return search.roundCount <= LookupSchedule.SECOND_FAILOVER_ROUND + 1
+                && !latency.samplesMillis.isEmpty()
+                && latency.getRoundTripMillis() <= parameters.nearbyMillis()
+                && !retryTimeout.wasRecentlyLate()
+                && search.attemptsByUrl.values().stream().noneMatch(attempt -> attempt.isResponding);
     }
 
     void removeAttempt(Search search, Attempt attempt) {
@@ -157,8 +186,11 @@ final class PolicyContext {
     void recordFailure(Search search, Attempt attempt, Failure failure) {
         NodeAddress node = attempt.node;
         removeAttempt(search, attempt);
+        FailedNode earlier = search.failuresByUrl.get(node.url());
+        long firstFailedMillis = earlier == null ? nowMillis : earlier.firstFailedMillis();
         search.failuresByUrl.putLast(
-                node.url(), new FailedNode(node, failure, search.countFailures(node) + 1, nowMillis));
+                node.url(),
+                new FailedNode(node, failure, search.countFailures(node) + 1, firstFailedMillis, nowMillis));
         table.recordConnection(node, failure.kind() != Failure.Kind.UNREACHABLE);
         // A node that cannot get the time signed may still serve lookups.
         if (search.isLookup || failure.kind() == Failure.Kind.FORGED) {

@@ -4,7 +4,7 @@ import com.finchpost.protocol.codec.Json;
 import java.util.Map;
 import tools.jackson.databind.node.ObjectNode;
 
-/** Every parameter of the {@link SelectionPolicy}. The table in docs/client.md explains each. */
+/** Every parameter of the {@link SelectionPolicy}. The table in docs/design/selection.md explains each. */
 public record PolicyParameters(
         int keepAliveMillis,
         int hedgeMarginMillis,
@@ -13,6 +13,7 @@ public record PolicyParameters(
         int maxDelayMillis,
         int raceWidth,
         int coldWidth,
+        int failoverWidth,
         int distantWidth,
         int preflightThreshold,
         int budgetTokens,
@@ -39,6 +40,7 @@ public record PolicyParameters(
             /* maxDelayMillis= */ 4_000,
             /* raceWidth= */ 2,
             /* coldWidth= */ 2,
+            /* failoverWidth= */ 2,
             /* distantWidth= */ 8,
             /* preflightThreshold= */ 0,
             /* budgetTokens= */ 64,
@@ -64,6 +66,7 @@ public record PolicyParameters(
             Map.entry("hedge_margin_millis", 10),
             Map.entry("race_width", 1),
             Map.entry("cold_width", 3),
+            Map.entry("failover_width", 4),
             Map.entry("distant_width", 2),
             Map.entry("preflight_threshold", 3),
             Map.entry("max_connection_starts", 32),

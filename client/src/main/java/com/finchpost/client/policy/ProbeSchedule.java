@@ -17,6 +17,9 @@ final class ProbeSchedule {
     /** The longest interval of a client whose nearby region is lost. */
     private static final long AWAY_INTERVAL_MILLIS = 8_000;
 
+    /** The interval while the {@link RetryTimeout} stays raised. */
+    private static final long SLOW_INTERVAL_MILLIS = 20_000;
+
     /** While the origin is stopped, every comparison of roots is a handshake that gains nothing. */
     private static final int RECHECK_FACTOR = 3;
 
@@ -41,9 +44,12 @@ final class ProbeSchedule {
 
     private long rootAgeMillis;
     private long lagDueMillis;
+    private long slowDueMillis;
+    private int slowProbeCount;
     private boolean wasProbeAsOld;
     private boolean hasLeftOverload;
     private int roundCount;
+    private List<NodeAddress> lastProbed = List.of();
 
     ProbeSchedule(PolicyContext context) {
         this.context = context;
@@ -59,6 +65,7 @@ final class ProbeSchedule {
         intervalMillis = (hasLeftOverload ? 8 : 1) * MIN_INTERVAL_MILLIS;
         dueMillis = context.nowMillis;
         roundCount = 0;
+        lastProbed = List.of();
         probedRegions.clear();
     }
 
@@ -72,18 +79,34 @@ final class ProbeSchedule {
             lagDueMillis = context.nowMillis + MIN_INTERVAL_MILLIS;
             startProbe(selectIn(wasProbeAsOld ? null : latency.currentRegion));
         }
+        if (!context.retryTimeout.isRaised()) {
+            slowDueMillis = 0;
+        } else if (context.nowMillis >= slowDueMillis) {
+            // Without hedges, only a probe tells a slow mirror or region from a slow link.
+            if (slowDueMillis > 0) {
+                startProbe(selectIn(slowProbeCount++ % 2 == 0 ? latency.homeRegion : null));
+            }
+            slowDueMillis = context.nowMillis + SLOW_INTERVAL_MILLIS;
+        }
         // Probes would add handshakes to an overload, and an early return would renew it. The origin must be left
         // anyway, and one refusal does not keep a client on a shield.
         boolean mayProbe = context.hasSpareCapacity()
                 || context.prefersOrigin()
-                || (context.directory.isShield(winner) && !latency.isLoaded() && !context.breaker.isOverloaded());
+                || (context.directory.isShield(winner)
+                        && !latency.isLoaded()
+                        && !context.retryTimeout.isRaised()
+                        && !context.breaker.isOverloaded());
         if (context.nowMillis < dueMillis || !mayProbe) {
             return;
         }
         if (intervalMillis >= MAX_INTERVAL_MILLIS) {
             probedRegions.clear();
         }
+        if (latency.usesOrigin() && lastProbed.stream().anyMatch(this::wasSilent)) {
+            hasLeftOverload = false;
+        }
         List<NodeAddress> mirrors = selectMirrors(winner, losers);
+        lastProbed = mirrors;
         if (!mirrors.isEmpty() || !probedRegions.isEmpty()) {
             mirrors.forEach(this::startProbe);
             roundCount++;
@@ -114,11 +137,17 @@ final class ProbeSchedule {
         boolean isCurrentRegion = mirror.region().equals(latency.currentRegion);
         boolean isNearer = roundTripMillis + MIN_GAIN_MILLIS < latency.getRoundTripMillis()
                 || (isHome && latency.isHomeConfigured && !isCurrentRegion);
+        // One timely answer keeps the least sample low, however late the current mirror's others are.
+        boolean isFaster = (isHome || isCurrentRegion) && context.retryTimeout.exceedsRoundTrip(roundTripMillis);
         boolean isCurrentLagging = rootAgeMillis >= suspectAgeMillis && leadMillis > maxLagMillis;
         if (isCurrentLagging && current != null) {
             table.recordFailure(current, Failure.of(Failure.Kind.REJECTED), context.nowMillis);
         }
-        if (isCurrentLagging || isNearer || latency.usesOrigin() || (!usesMirror && (isHome || isCurrentRegion))) {
+        if (isCurrentLagging
+                || isNearer
+                || isFaster
+                || latency.usesOrigin()
+                || (!usesMirror && (isHome || isCurrentRegion))) {
             table.recordAnswer(mirror, 0);
             latency.addSample(mirror.region(), roundTripMillis);
             rootAgeMillis = probedAgeMillis;
@@ -133,6 +162,13 @@ final class ProbeSchedule {
         }
         recordNoGain(mirror);
         return false;
+    }
+
+    /** An overloaded mirror refuses a probe at once, so one that times out is no reason to probe slowly. */
+    private boolean wasSilent(NodeAddress mirror) {
+        NodeHealth health = table.getHealth(mirror);
+        return health.failureKind == Failure.Kind.UNREACHABLE
+                && health.failedMillis - health.attemptedMillis >= parameters.maxDelayMillis();
     }
 
     private void recordNoGain(NodeAddress mirror) {
@@ -157,7 +193,9 @@ final class ProbeSchedule {
                 addSelected(mirrors, isHomeTurn ? home : latency.usesOrigin() ? null : latency.currentRegion);
             }
         }
+        // A queue on the client's link looks like distance.
         boolean isFar = !latency.isHomeConfigured
+                && !context.retryTimeout.wasRecentlyLate()
                 && !latency.usesOrigin()
                 && latency.getRoundTripMillis() > parameters.nearbyMillis()
                 && latency.homeRoundTripMillis > parameters.nearbyMillis();

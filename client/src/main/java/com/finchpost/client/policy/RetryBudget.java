@@ -45,9 +45,13 @@ final class RetryBudget {
         tokenCount = Math.min(tokenCount + count, parameters.budgetTokens());
     }
 
+    boolean hasTokens() {
+        return tokenCount > 0;
+    }
+
     /** The last token buys any attempt, so that cheap ones cannot starve new connections. */
     boolean trySpendTokens(boolean needsConnection) {
-        if (tokenCount <= 0 || (needsConnection && !allowsConnectionStart())) {
+        if (!hasTokens() || (needsConnection && !allowsConnectionStart())) {
             return false;
         }
         tokenCount -= needsConnection ? CONNECTION_TOKENS : 1;

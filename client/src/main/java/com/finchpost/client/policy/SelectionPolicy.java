@@ -41,6 +41,7 @@ public final class SelectionPolicy {
     /** From this multiple of {@code loadedQueueMillis}, a node is about to refuse, so the next lookups go to another. */
     private static final int OVERFLOW_FACTOR = 8;
 
+    private static final int OUTAGE_SILENT_COUNT = 3;
     private static final long MAX_STORED_STALL_MILLIS = 3_600_000;
 
     private final PolicyContext context;
@@ -363,6 +364,10 @@ public final class SelectionPolicy {
         table.recordConnection(attempt.node, true);
         attempt.verifiedMillis = context.nowMillis;
         attempt.queueMillis = queueMillis;
+        if (search.isLookup) {
+            context.verifiedResponseMillis = context.nowMillis - attempt.startMillis;
+            context.retryTimeout.recordVerified(attempt.startMillis);
+        }
         if (search.hasVerifiedAnswer) {
             return;
         }
@@ -429,6 +434,7 @@ public final class SelectionPolicy {
         sampleMillis =
                 Math.max(sampleMillis - 2 * winner.queueMillis, Math.min(sampleMillis, latency.getRoundTripMillis()));
         latency.addSample(region, Math.min(sampleMillis, parameters.maxDelayMillis()));
+        context.retryTimeout.recordResponse(responseMillis);
         List<Attempt> losers = search.losers.stream()
                 .filter(loser -> loser.node.region().equals(region)
                         && context.directory.isMirror(loser.node)
@@ -503,7 +509,13 @@ public final class SelectionPolicy {
                 && context.directory.isMirror(attempt.node)
                 && context.directory.getRegions().size() > 1
                 && attempt.node.region().equals(latency.getSearchRegion());
-        context.breaker.recordRefusal(isBusy, attempt.startMillis > search.startMillis && !isRegional);
+        // Overloaded nodes refuse, so a refusal among silent attempts shows an outage rather than an overload.
+        long silentCount = search.attemptsByUrl.values().stream()
+                .filter(other ->
+                        !other.isResponding && other.startMillis + parameters.roundMillis() <= attempt.startMillis)
+                .count();
+        context.breaker.recordRefusal(
+                isBusy, attempt.startMillis > search.startMillis && !isRegional && silentCount < OUTAGE_SILENT_COUNT);
     }
 
     /** Returns whether a lookup has lasted as long as its failures warrant, and no node remains to be asked. */
@@ -529,12 +541,20 @@ public final class SelectionPolicy {
     /** The failures of concurrent lookups count too, except refusals, which may depend on the query. */
     private boolean hasFinallyFailed(Search search, NodeAddress node) {
         FailedNode failed = search.failuresByUrl.get(node.url());
+        NodeHealth health = table.getHealth(node);
+        // A mirror that the scan reaches late could otherwise fail twice within one short interruption.
+        if (failed != null
+                && failed.failure().kind() == Kind.UNREACHABLE
+                && !context.directory.isOrigin(node)
+                && Math.max(failed.failedMillis(), health.failedMillis) - failed.firstFailedMillis()
+                        < Math.min(parameters.scanDelayMillis(), parameters.unreachableSearchMillis())) {
+            return false;
+        }
         if (failed != null
                 && (failed.failureCount() >= PASS_COUNT || failed.failure().isTemporary())) {
             return true;
         }
         Attempt attempt = search.attemptsByUrl.get(node.url());
-        NodeHealth health = table.getHealth(node);
         return (attempt == null || !attempt.isResponding)
                 && health.failureCount >= PASS_COUNT
                 && health.failedMillis >= search.startMillis

@@ -62,8 +62,10 @@ final class TimeSchedule {
         if (search.isUntried(node)) {
             context.startAttempt(search, node);
         }
+        // The proof passes the same queues as the answer, so it may take as long.
+        long delayMillis = Math.min(context.latency.getWarmDelayMillis() + RELAY_MILLIS, parameters.roundMillis());
         search.roundDueMillis = context.nowMillis
-                + Math.min(context.latency.getWarmDelayMillis() + RELAY_MILLIS, parameters.roundMillis());
+                + Math.max(delayMillis, Math.min(context.verifiedResponseMillis, parameters.maxDelayMillis()));
     }
 
     /** Returns when the search must be advanced again. */
@@ -77,7 +79,7 @@ final class TimeSchedule {
             if (!wasRefused && !search.attemptsByUrl.isEmpty() && context.nowMillis < search.roundDueMillis) {
                 return search.roundDueMillis;
             }
-            widenSearch(search);
+            widenSearch(search, !wasRefused);
         }
         // One signer suffices while the others are down, cut off or restarting. The shields come first, to spare the
         // origin.
@@ -109,7 +111,7 @@ final class TimeSchedule {
     }
 
     /** These attempts do not wait for tokens, because the lookup cannot succeed without them, or only by a weaker fallback. */
-    private void widenSearch(Search search) {
+    private void widenSearch(Search search, boolean isLate) {
         NodeDirectory directory = context.directory;
         search.roundCount++;
         search.roundDueMillis = context.nowMillis + parameters.roundMillis();
@@ -130,7 +132,10 @@ final class TimeSchedule {
         List<NodeAddress> signers = directory.getShields().isEmpty() ? directory.getOrigins() : directory.getShields();
         NodeAddress signer =
                 context.selector.selectOperatorNode(signers, search.responderRegion, search::isUntried, search);
-        if (signer != null && listAsked(search).stream().allMatch(directory::isMirror)) {
+        // The mirrors relay to the region's shield, so only another shield helps if that one is slow.
+        if (signer != null
+                && ((isLate && directory.isShield(signer))
+                        || listAsked(search).stream().allMatch(directory::isMirror))) {
             context.startAttempt(search, signer);
         }
     }

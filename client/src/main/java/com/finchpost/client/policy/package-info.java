@@ -1,5 +1,5 @@
 /**
- * Decides which node a client asks, and when. docs/client.md explains the rules.
+ * Decides which node a client asks, and when. docs/design/selection.md explains the rules.
  *
  * <p>{@link com.finchpost.client.policy.SelectionPolicy} maps an event to actions. It performs no I/O, reads no clock,
  * uses only integers, and draws its random numbers from a seed, so equal events give equal actions. The client, the

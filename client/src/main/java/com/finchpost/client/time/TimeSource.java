@@ -2,7 +2,7 @@ package com.finchpost.client.time;
 
 import java.util.Locale;
 
-/** What the freshness of an answer rests on (docs/time.md), from weakest to strongest. */
+/** What the freshness of an answer rests on (docs/design/time.md), from weakest to strongest. */
 public enum TimeSource {
     /** No signer was reachable: the device clock, which the answering node's {@code Date} header confirmed. */
     DEVICE_CLOCK,

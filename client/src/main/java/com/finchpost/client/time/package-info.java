@@ -1,5 +1,5 @@
 /**
- * An upper bound on the present that mirrors cannot lower (docs/time.md).
+ * An upper bound on the present that mirrors cannot lower (docs/design/time.md).
  *
  * <p>A time proof is the origin's signature over the client's nonce. While the monotonic clock has covered all time
  * since one, it bounds the present whatever the wall clock shows. Otherwise an answer waits for a new one. If no signer

@@ -135,6 +135,41 @@ final class DecisionVectors implements SimulatedDevice.Recorder {
             run.fleet.time.scheduleAction(9_000, () -> run.device.timerDelayMillis = 0);
             run.runLookups(1, 1, 25_000);
         }));
+        vectors.add(recordVector(
+                "a queue on the link, with a prior and shields", null, PolicyParameters.BROWSER_VALUES, run -> {
+                    run.fleet.hasBrowsers = true;
+                    run.fleet.sharedLink = new SimulatedSharedLink(run.fleet.time, 12, 2000);
+                    run.runLookups(16, 1, 4000);
+                    run.fleet.sharedLink.bytesPerMilli = 1000;
+                    run.runLookups(3, 1, 1000);
+                    run.fleet.setRegions(index -> index == 0, Behavior.SILENT);
+                    run.runLookups(2, 2, 10_000);
+                }));
+        vectors.add(recordVector("a late time proof, with a prior and shields", null, Map.of(), run -> {
+            run.fleet.setMirrors(_ -> true, Behavior.HONEST);
+            for (SimulatedNode shield : run.fleet.shields) {
+                shield.hasExternalQueue = true;
+                shield.enqueueWork(3000);
+            }
+            run.runLookups(1, 1, 5000);
+        }));
+        vectors.add(recordVector("a mirror that delays its answers", "r0", Map.of(), run -> {
+            run.fleet.setMirrors(_ -> true, Behavior.HONEST);
+            run.runLookups(1, 1, 1000);
+            SimulatedNode mirror = run.fleet.mirrors.stream()
+                    .filter(node -> run.device.policy.getPreferredUrls().indexOf(node.address.url()) == 0)
+                    .findFirst()
+                    .orElseThrow();
+            mirror.addedQueueMillis = 120;
+            for (int delayMillis : new int[] {0, 520, 1400, 1400, 1400, 1400, 1400}) {
+                mirror.addedDelayMillis = delayMillis;
+                run.runLookups(1, 1, 6000);
+            }
+            run.fleet.mirrors.stream()
+                    .filter(node -> run.device.policy.getPreferredUrls().indexOf(node.address.url()) == 0)
+                    .forEach(node -> node.behavior = Behavior.STALLING);
+            run.runLookups(1, 3, 12_000);
+        }));
         Map<String, Integer> narrowScan = Map.of("scan_delay_millis", 2000);
         vectors.add(recordVector("overlapping lookups share a scan", "r0", narrowScan, run -> {
             run.fleet.setMirrors(_ -> true, Behavior.SILENT);

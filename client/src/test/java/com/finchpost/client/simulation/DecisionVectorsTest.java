@@ -37,7 +37,7 @@ class DecisionVectorsTest {
 
     @Test
     void manualListsEveryParameter() throws IOException {
-        String manual = Files.readString(Path.of("../docs/client.md"));
+        String manual = Files.readString(Path.of("../docs/design/selection.md"));
         Json.MAPPER
                 .valueToTree(PolicyParameters.DEFAULT)
                 .forEachEntry((name, value) ->

@@ -99,11 +99,24 @@ class OriginLoadTest {
     @ParameterizedTest
     @CsvSource(
             delimiter = '|',
-            value = {"bench, 2 lost | 750", "bench, 4 lost | 1200", "peak, every 2nd lost | 600"})
+            value = {
+                "bench, 2 lost | 750",
+                "fleet, 2 regions lost | 750",
+                "bench, 4 lost | 1200",
+                "peak, every 2nd lost | 600"
+            })
     void browsersWithShieldsMeetTheTargetsAfterALoss(String scenarioName, int maxMillis) {
         SimulatedPopulation clients = findScenario(scenarioName).run().apply(createFleetWithShields());
 
         assertThat(clients.computeWaitMillis(99)).isLessThan(maxMillis);
+    }
+
+    @Test
+    void newClientsGetTheirTimeProofFromAnotherShieldWhileTheirsStalls() {
+        SimulatedPopulation clients = findScenario("shield stalls").run().apply(createFleetWithShields());
+
+        assertThat(clients.computeWaitMillis(99, SimulatedPopulation.ClientClass.NEW))
+                .isLessThan(1_000);
     }
 
     /** Expected to fail: journal/client-failover.md. */

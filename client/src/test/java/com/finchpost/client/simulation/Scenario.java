@@ -16,6 +16,9 @@ record Scenario(String name, Function<SimulatedFleet, SimulatedPopulation> run) 
     /** The ratios that were measured on a small mirror, scaled so that it is full at about 2.7 times its share. */
     private static final Costs SMALL_MIRROR_COSTS = new Costs(2, 0.7, 3, 0.7);
 
+    /** The full fleet's shields carried about 1,500 connections/s. A simulated region has a twentieth of its clients. */
+    private static final Costs FLEET_SHIELD_COSTS = new Costs(2, 2, 10, 2);
+
     private static final LinkModel LOSSY_LINK = new LinkModel(0.01, 32);
 
     static final List<Scenario> ALL = List.of(
@@ -64,6 +67,13 @@ record Scenario(String name, Function<SimulatedFleet, SimulatedPopulation> run) 
                 fleet.setRegions(index -> index < 2, Behavior.SILENT);
                 clients.restartClients(index -> index < 2);
             }),
+            ofFault(
+                    "shield stalls",
+                    10_000,
+                    (fleet, _) -> fleet.shields.stream().limit(1).forEach(shield -> {
+                        shield.hasExternalQueue = true;
+                        shield.enqueueWork(20_000);
+                    })),
             ofRegionLoss("bench, 2 lost", 2, (_, _) -> {}),
             ofRegionLoss("bench, 4 lost", 4, (_, _) -> {}),
             ofRegionLoss("429s, 4 lost", 4, (fleet, _) -> fleet.sourcelessShare = 0.05),
@@ -115,6 +125,12 @@ record Scenario(String name, Function<SimulatedFleet, SimulatedPopulation> run) 
                 clients.offerTraffic(10_000);
             }),
             ofPeakFault("peak, 4 regions lost", (fleet, _) -> fleet.setRegions(index -> index < 4, Behavior.SILENT)),
+            ofPeakFault("peak, 2 regions lost", (fleet, _) -> fleet.setRegions(index -> index < 2, Behavior.SILENT)),
+            ofPeakFault("fleet, steady", Scenario::useFleetShields),
+            ofPeakFault("fleet, 2 regions lost", (fleet, clients) -> {
+                useFleetShields(fleet, clients);
+                fleet.setRegions(index -> index < 2, Behavior.SILENT);
+            }),
             ofPeakFault("peak, every 2nd lost", (fleet, _) -> {
                 for (int index = 0; index < fleet.mirrors.size(); index += 2) {
                     fleet.mirrors.get(index).behavior = Behavior.SILENT;
@@ -152,6 +168,14 @@ record Scenario(String name, Function<SimulatedFleet, SimulatedPopulation> run) 
     private static void removeTuning(SimulatedFleet fleet) {
         fleet.link = new LinkModel(fleet.link.lossRate(), 10);
         fleet.forwardedShare = 0.69;
+    }
+
+    private static void useFleetShields(SimulatedFleet fleet, SimulatedPopulation clients) {
+        for (SimulatedNode shield : fleet.shields) {
+            shield.costs = FLEET_SHIELD_COSTS;
+            shield.hasExternalQueue = true;
+        }
+        clients.offerTraffic(3_000);
     }
 
     /** A small mirror carries 2.7 shares of the peak, and a shield half of its region's shares. */

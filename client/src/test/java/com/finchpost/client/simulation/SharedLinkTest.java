@@ -1,11 +1,9 @@
 package com.finchpost.client.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.finchpost.client.policy.PolicyParameters;
 import org.junit.jupiter.api.Tag;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -20,19 +18,20 @@ class SharedLinkTest {
     /** At a utilization of 0.7, a slowdown by a factor of 4 leaves a backlog that the steady traffic would clear within 5 s. */
     private static final int RECOVERY_MILLIS = 15_000;
 
-    private final SimulatedFleet fleet = new SimulatedFleet(PolicyParameters.DEFAULT, 1);
+    private SimulatedFleet fleet = new SimulatedFleet(PolicyParameters.DEFAULT, 1);
     private SimulatedPopulation clients;
 
-    /** Expected to fail: journal/full-fleet.md. */
-    @Test
-    void browsersRecoverAfterASlowdownOfABusyLink() {
+    /** journal/retry-timeout.md */
+    @ParameterizedTest
+    @CsvSource({"1", "2", "3"})
+    void browsersRecoverAfterASlowdownOfABusyLink(int seed) {
+        fleet = new SimulatedFleet(PolicyParameters.DEFAULT, seed);
         double utilization = runSlowdown(0.7, 4);
 
-        assertThat(utilization).isGreaterThan(0.95);
-        assertThat(clients.computePerLookup(fleet.lookupAttemptCount)).isGreaterThan(3);
-        assertThat(clients.computePerLookup(fleet.handshakeCount)).isGreaterThan(1);
-        assertThatThrownBy(() -> assertThat(clients.computeFailedShare()).isZero())
-                .isInstanceOf(AssertionError.class);
+        assertThat(utilization).isLessThan(0.95);
+        assertThat(clients.computePerLookup(fleet.lookupAttemptCount)).isLessThan(1.3);
+        assertThat(clients.computePerLookup(fleet.handshakeCount)).isLessThan(0.5);
+        assertThat(clients.computeFailedShare()).isZero();
     }
 
     /** The controls: the same link without a slowdown, and the same slowdown of a faster link. */

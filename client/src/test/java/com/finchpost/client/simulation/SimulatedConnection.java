@@ -79,6 +79,7 @@ final class SimulatedConnection {
         time = fleet.time;
         roundTripMillis = fleet.getRoundTripMillis(regionIndex, node.regionIndex);
         fleet.connectCount++;
+        fleet.shieldConnectCount += node.isShield ? 1 : 0;
         fleet.reachedConnectCount += node.isOrigin || node.behavior == Behavior.SILENT ? 0 : 1;
         time.scheduleAction(
                 fleet.link.drawConnectMillis(roundTripMillis, fleet.random),
@@ -173,7 +174,8 @@ final class SimulatedConnection {
         if (!BUSY.equals(failure)) {
             fleet.byteCount += byteCount;
             serviceMillis += switch (request.route) {
-                case LOOKUP -> fleet.drawForwardMillis(node, byteCount) + fleet.drawHostDelayMillis(node);
+                case LOOKUP ->
+                    fleet.drawForwardMillis(node, byteCount) + fleet.drawHostDelayMillis(node) + node.addedDelayMillis;
                 case TIME -> Math.clamp(prefetchedMillis - time.nowMillis, 0, fleet.drawRelayMillis(node));
                 case PROBE -> 0;
             };

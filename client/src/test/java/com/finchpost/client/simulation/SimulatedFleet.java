@@ -90,6 +90,7 @@ final class SimulatedFleet {
     double lastSignedMillis = Double.POSITIVE_INFINITY;
 
     long connectCount;
+    long shieldConnectCount;
 
     /** The connections that have reached a mirror, unlike those to silent hosts. */
     long reachedConnectCount;
@@ -218,6 +219,7 @@ final class SimulatedFleet {
 
     void resetCounters() {
         connectCount = 0;
+        shieldConnectCount = 0;
         reachedConnectCount = 0;
         handshakeCount = 0;
         requestCount = 0;
@@ -243,7 +245,9 @@ final class SimulatedFleet {
                 .mapToInt(signer -> getRoundTripMillis(node.regionIndex, signer.regionIndex))
                 .min()
                 .orElse(REMOTE_ROUND_TRIP_MILLIS);
-        return node.isOrigin || node.isShield ? 0 : drawExchangeMillis(1, roundTripMillis);
+        double queueMillis =
+                shields.isEmpty() ? 0 : shields.get(node.regionIndex).getExternalDelayMillis();
+        return node.isOrigin || node.isShield ? 0 : queueMillis + drawExchangeMillis(1, roundTripMillis);
     }
 
     double getRootMillis(SimulatedNode node) {

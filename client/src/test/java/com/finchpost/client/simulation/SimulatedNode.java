@@ -59,8 +59,17 @@ final class SimulatedNode {
 
     Costs costs = Costs.NONE;
 
+    /** Whether the queue is in front of the process, as in a saturated network stack, so that the node refuses nothing. */
+    boolean hasExternalQueue;
+
     /** The number of lookups that the node will refuse as busy before it follows its behavior. */
     int shedCount;
+
+    /** Added to each lookup's response time, as by a deliberately slow mirror. */
+    double addedDelayMillis;
+
+    /** Added to the queue time that the node reports. */
+    long addedQueueMillis;
 
     private final EventQueue time;
     private double queueEndMillis;
@@ -89,11 +98,11 @@ final class SimulatedNode {
     }
 
     boolean isShedding() {
-        return behavior == Behavior.BUSY || getDelayMillis() > SHED_DELAY_MILLIS;
+        return behavior == Behavior.BUSY || getVisibleDelayMillis() > SHED_DELAY_MILLIS;
     }
 
     boolean tryAdmitHandshake() {
-        if (getDelayMillis() > HANDSHAKE_LIMIT_DELAY_MILLIS && time.nowMillis < nextHandshakeMillis) {
+        if (getVisibleDelayMillis() > HANDSHAKE_LIMIT_DELAY_MILLIS && time.nowMillis < nextHandshakeMillis) {
             return false;
         }
         nextHandshakeMillis = time.nowMillis + getDelayMillis() + HANDSHAKE_INTERVAL_MILLIS;
@@ -101,7 +110,16 @@ final class SimulatedNode {
     }
 
     long getReportedQueueMillis() {
-        return QueueTime.roundToMillis((long) (1e6 * getDelayMillis()));
+        return addedQueueMillis + QueueTime.roundToMillis((long) (1e6 * getVisibleDelayMillis()));
+    }
+
+    /** Returns how long a time request that a mirror relays waits. Only an external queue delays a batch of signatures. */
+    double getExternalDelayMillis() {
+        return hasExternalQueue ? getDelayMillis() : 0;
+    }
+
+    private double getVisibleDelayMillis() {
+        return getDelayMillis() - getExternalDelayMillis();
     }
 
     private double getDelayMillis() {

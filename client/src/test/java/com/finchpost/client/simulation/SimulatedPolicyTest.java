@@ -33,16 +33,34 @@ class SimulatedPolicyTest {
     private SimulatedFleet fleet = new SimulatedFleet(PolicyParameters.DEFAULT, 1);
     private SimulatedPopulation clients;
 
+    /** Almost 1% of the warm lookups meet a slow holder, so their p99 needs about 20,000 lookups, which several seeds supply. */
     @ParameterizedTest
-    @CsvSource({"80, 1", "400, 1.3"})
-    void steadyTrafficMeetsTheTargetWithFewHandshakes(int clientCount, double lookupsPerClientSecond) {
-        startFleet(175, _ -> true, clientCount);
-        clients.lookupsPerClientSecond = lookupsPerClientSecond;
-        clients.measureTraffic(50_000);
-        assertThat(clients.computeWaitMillis(99)).isLessThan(300);
+    @CsvSource({"80, 1, 5", "400, 1.3, 1"})
+    void steadyTrafficMeetsTheTargetWithFewHandshakes(int clientCount, double lookupsPerClientSecond, int seedCount) {
+        List<SimulatedPopulation.Outcome> earlierOutcomes = new ArrayList<>();
+        for (int seed = 1; seed <= seedCount; seed++) {
+            if (clients != null) {
+                earlierOutcomes.addAll(clients.outcomes);
+            }
+            fleet = new SimulatedFleet(PolicyParameters.DEFAULT, seed);
+            startFleet(175, _ -> true, clientCount);
+            clients.lookupsPerClientSecond = lookupsPerClientSecond;
+            clients.measureTraffic(50_000);
+            assertThat(clients.computeWaitMillis(99)).isLessThan(300);
+            // Cold and new clients, 12% of the lookups, need at least one each.
+            assertThat(clients.computePerLookup(fleet.handshakeCount)).isBetween(0.1, 0.16);
+        }
+        clients.outcomes.addAll(earlierOutcomes);
         assertThat(clients.computeWaitMillis(99, ClientClass.WARM)).isLessThan(100);
-        // Cold and new clients, 12% of the lookups, need at least one each.
-        assertThat(clients.computePerLookup(fleet.handshakeCount)).isBetween(0.1, 0.16);
+    }
+
+    @Test
+    void warmLookupsOfTheFirstSeedAloneMeetTheTarget() {
+        startFleet(175, _ -> true, 80);
+        clients.lookupsPerClientSecond = 1;
+        clients.measureTraffic(50_000);
+
+        assertThat(clients.computeWaitMillis(99, ClientClass.WARM)).isLessThan(100);
     }
 
     @ParameterizedTest
@@ -67,6 +85,29 @@ class SimulatedPolicyTest {
         clients.runConcurrentLookups(8);
         assertThat(clients.computeWaitMillis(90)).isLessThan(1200);
         assertThat(fleet.handshakeCount).isLessThan(3 * 50);
+    }
+
+    /** The late answers raise the retry timeout, which turns off the hedges. */
+    @Test
+    void clientLeavesAMirrorThatStaysSlowAfterTheOthersHaveRecovered() {
+        fleet.silentShare = 0;
+        fleet.faultyShare = 0;
+        fleet.addNodes(20);
+        var slowCosts = new SimulatedNode.Costs(1_500, 0, 0, 0);
+        fleet.mirrors.forEach(mirror -> mirror.costs = slowCosts);
+        SimulatedDevice device = createDevice("r0");
+        SimulatedNode slowMirror = null;
+        for (int count = 0; count < 20; count++) {
+            slowMirror = runLookup(device, 4_000);
+        }
+        fleet.mirrors.forEach(mirror -> mirror.costs = SimulatedNode.Costs.NONE);
+        slowMirror.costs = slowCosts;
+        assertThat(runLookup(device, 4_000)).isEqualTo(slowMirror);
+        for (int count = 0; count < 12; count++) {
+            runLookup(device, 4_000);
+        }
+
+        assertThat(runLookup(device, 300)).isNotNull().isNotEqualTo(slowMirror);
     }
 
     @Test

@@ -8,6 +8,7 @@
  * {@code ReportQuorum} finds that the reports imply one.
  *
  * <p>{@code VoteGate} holds the watermark. {@code GatedHandler} and {@code GatedSender} apply it to incoming and outgoing
- * Raft calls, and raise the marker before a reply can count. docs/consensus.md states the rules and their limits.
+ * Raft calls, and raise the marker before a reply can count. docs/design/consensus.md states the rules and their
+ * limits.
  */
 package com.finchpost.consensus.gate;

@@ -1,6 +1,7 @@
 package com.finchpost.consensus.peer;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assertions.assertThrows;
 
 import java.util.concurrent.TimeUnit;
 import java.util.function.IntUnaryOperator;
@@ -33,6 +34,19 @@ class TransferWindowTest {
         completeCalls(size -> ROUND_TRIP_MILLIS + 100 * size);
 
         assertThat(window.getSize()).isBetween(4, 6);
+    }
+
+    /** The window sees only latency, so it triples what such a link holds, and the excess is lost and sent again. */
+    @Test
+    void knownIssueWindowFitsALinkWithAShortQueue() {
+        int fragmentMillis = PeerClient.FRAGMENT_BYTES * Byte.SIZE / 5_000;
+        int queueMillis = 50;
+        window.recordLatency(TimeUnit.MILLISECONDS.toNanos(ROUND_TRIP_MILLIS), TransferWindow.INITIAL_SIZE, 1);
+
+        completeCalls(size -> Math.max(ROUND_TRIP_MILLIS, fragmentMillis * size));
+
+        int capacity = Math.ceilDiv(ROUND_TRIP_MILLIS + queueMillis, fragmentMillis);
+        assertThrows(AssertionError.class, () -> assertThat(window.getSize()).isLessThanOrEqualTo(2 * capacity));
     }
 
     @Test

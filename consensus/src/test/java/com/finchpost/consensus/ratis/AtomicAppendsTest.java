@@ -12,10 +12,8 @@ import com.finchpost.consensus.peer.RatisTypes;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.FutureTask;
-import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Stream;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto.AppendResult;
@@ -61,16 +59,39 @@ class AtomicAppendsTest {
 
     @Test
     void appendThatAnotherLeadersCommitOvertookChangesNothing() throws Exception {
-        FutureTask<AppendEntriesReplyProto> lateAppend = overtakeAppend(guarded);
+        // The state machine's monitor keeps the committed entry unapplied until the late append has ended.
+        synchronized (group.states.get("follower")) {
+            FutureTask<AppendEntriesReplyProto> lateAppend = overtakeAppend(guarded, () -> {});
 
-        assertThat(lateAppend.get().getResult()).isEqualTo(AppendResult.NOT_LEADER);
+            assertThat(lateAppend.get().getResult()).isEqualTo(AppendResult.NOT_LEADER);
+            assertThat(follower.getAppliedPosition()).isEqualTo(LogPosition.INITIAL);
+        }
+
+        awaitCommittedEntry();
         assertThat(follower.getLastPosition()).isEqualTo(COMMITTED);
+        assertThat(group.fatalError).isNotDone();
+    }
+
+    /** Only an override of the vote gate can elect such a leader. */
+    @Test
+    void leaderThatLacksACommittedEntryCannotEvictItBeforeItIsApplied() throws Exception {
+        synchronized (group.states.get("follower")) {
+            guarded.appendEntries(
+                    group.createAppend(3, FIRST).toBuilder().setLeaderCommit(2).build());
+
+            assertThat(guarded.appendEntries(group.createAppend(4, FIRST)).getResult())
+                    .isEqualTo(AppendResult.INCONSISTENCY);
+            assertThat(follower.getAppliedPosition()).isEqualTo(LogPosition.INITIAL);
+        }
+
+        awaitCommittedEntry();
         assertThat(group.fatalError).isNotDone();
     }
 
     @Test
     void truncationOfACommittedEntryStopsTheNodeAndLeavesItsFiles() throws Exception {
-        FutureTask<AppendEntriesReplyProto> lateAppend = overtakeAppend(follower);
+        // Without AtomicAppends, Ratis evicts the entry before the refusal, and would retry an unapplied one forever.
+        FutureTask<AppendEntriesReplyProto> lateAppend = overtakeAppend(follower, this::awaitCommittedEntry);
 
         assertThatThrownBy(lateAppend::get).hasMessageContaining("refusing to truncate the log from index 2");
         assertThat(group.fatalError).isDone();
@@ -116,14 +137,11 @@ class AtomicAppendsTest {
     }
 
     /** An append of term 2 waits for the follower's election thread, while the leader of term 3 commits index 2. */
-    private FutureTask<AppendEntriesReplyProto> overtakeAppend(RaftHandler handler) throws Exception {
+    private FutureTask<AppendEntriesReplyProto> overtakeAppend(RaftHandler handler, Runnable afterCommit)
+            throws Exception {
         FutureTask<AppendEntriesReplyProto> lateAppend =
                 new FutureTask<>(() -> handler.appendEntries(group.createAppend(2, FIRST)));
-        Object election = awaitCondition()
-                .until(
-                        ((AtomicReference<?>) readField(readField(follower.getDivision(), "role"), "leaderElection"))
-                                ::get,
-                        Objects::nonNull);
+        Object election = UnguardedGroup.awaitElection(follower);
         // The election thread takes this monitor before it ends.
         synchronized (readField(election, "server")) {
             awaitMethod((Thread) readField(election, "daemon"), "askForVotes");
@@ -131,10 +149,13 @@ class AtomicAppendsTest {
             follower.appendEntries(
                     group.createAppend(3, FIRST).toBuilder().setLeaderCommit(2).build());
             assertThat(follower.getCommitIndex()).isEqualTo(2);
-            // A refused truncation still evicts the entry from the cache. Ratis would then retry applying it forever.
-            awaitCondition().until(follower::getAppliedPosition, COMMITTED::equals);
+            afterCommit.run();
         }
         return lateAppend;
+    }
+
+    private void awaitCommittedEntry() {
+        awaitCondition().until(follower::getAppliedPosition, COMMITTED::equals);
     }
 
     private static void awaitMethod(Thread thread, String methodName) {

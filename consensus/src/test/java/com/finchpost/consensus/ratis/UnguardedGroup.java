@@ -1,6 +1,7 @@
 package com.finchpost.consensus.ratis;
 
 import static com.finchpost.consensus.TestGroup.awaitCondition;
+import static com.finchpost.consensus.TestGroup.readField;
 import static com.google.common.base.Preconditions.checkState;
 
 import com.finchpost.consensus.ListStateMachine;
@@ -18,11 +19,13 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
@@ -100,6 +103,12 @@ public final class UnguardedGroup implements RaftSender, AutoCloseable {
     /** Also true during a transfer of leadership, in which {@link RatisServer#isLeader} is not. */
     static boolean hasLeaderRole(RatisServer server) {
         return server.getDivision().getInfo().isLeaderReady();
+    }
+
+    /** Returns Ratis's LeaderElection once {@code server} is a candidate. */
+    static Object awaitElection(RatisServer server) throws Exception {
+        var election = (AtomicReference<?>) readField(server.getDivision(), "role", "leaderElection");
+        return awaitCondition().until(election::get, Objects::nonNull);
     }
 
     RatisServer awaitLeader() {

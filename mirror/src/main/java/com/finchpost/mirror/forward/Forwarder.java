@@ -149,9 +149,11 @@ public final class Forwarder implements SectionSource {
                 byte[] section = base == null ? body : base.decodeResponse(body, workingMemory);
                 // The decompressed content, and first the values that are copied from it, then the new frame.
                 workingMemory.charge(2L * CompressedBlock.readContentLength(section, subQuery.getMaxAnswerBytes()));
-                BucketSection.verify(section, subQuery, bucketHash);
+                byte[] content = CompressedBlock.decode(section, subQuery.getMaxAnswerBytes());
+                BucketSection.verifyContent(content, subQuery, bucketHash);
                 (SectionDifference.isDifference(body) ? differenceBytes : sectionBytes).add(body.length);
-                return CompressedBlock.recompress(section, subQuery.getMaxAnswerBytes());
+                // Decoders differ in which malformed frames they accept, so no client gets the peer's frame.
+                return CompressedBlock.encode(content);
             }
         }
 

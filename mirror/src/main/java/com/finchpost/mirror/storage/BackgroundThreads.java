@@ -38,6 +38,13 @@ public final class BackgroundThreads {
         return Runtime.getRuntime().availableProcessors() == 1;
     }
 
+    /** Lowers the priority of the current threads of {@link #NAMES}, if they share a processor with lookups. */
+    public static void lowerPriorities() {
+        if (isProcessorShared()) {
+            lowerPriority(NAMES);
+        }
+    }
+
     /** Returns one thread, which ends while idle. {@code threadName} has at most 15 characters, as in Linux. */
     public static Executor createExecutor(String threadName) {
         return new ThreadPoolExecutor(

@@ -367,9 +367,7 @@ public final class MirrorStore implements AutoCloseable {
             replica.setCorruptionListener((_, _) -> requireNonNull(writer).reportStoreFailure());
             thread.start();
             // Opening the store has started the compaction thread.
-            if (BackgroundThreads.isProcessorShared()) {
-                BackgroundThreads.lowerPriority(BackgroundThreads.NAMES);
-            }
+            BackgroundThreads.lowerPriorities();
         }
         return opened;
     }

@@ -47,7 +47,7 @@ import org.slf4j.LoggerFactory;
 /**
  * The records that a full mirror has replaced since its last complete version. The file exists only while the store is
  * incomplete, and lets repair read that version after a restart. It has no checksums, because the signed manifest
- * verifies all that is read. A failure deletes the file and is not thrown. See docs/repair.md.
+ * verifies all that is read. A failure deletes the file and is not thrown. See docs/design/repair.md.
  *
  * <p>The caller serialises all calls except {@link #getMaxPurgedVersion}.
  */

@@ -12,6 +12,8 @@ import com.finchpost.replica.feed.PayloadQuery;
 import com.finchpost.replica.feed.Topics;
 import com.finchpost.replica.feed.VersionRange;
 import com.finchpost.server.Metrics;
+import com.google.common.collect.Table;
+import com.google.common.collect.TreeBasedTable;
 import com.google.common.primitives.Ints;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -60,7 +62,13 @@ final class PayloadDownloader {
     private final LongAdder receivedBytes;
     private final LongAdder overtakenDownloads;
     private final Map<Upstream, Download> downloads = new HashMap<>();
-    private final Map<Integer, EarlyDelta> earlyDeltasByTopic = new HashMap<>();
+
+    /**
+     * By topic and version. The origin sends a slot's delta only once, so none may be discarded. A topic that has one is
+     * not requested, which limits the table to the batches that were in flight.
+     */
+    private final Table<Integer, Long, EarlyDelta> earlyDeltas = TreeBasedTable.create();
+
     private long hedgeDelayMillis = MIN_HEDGE_DELAY_MILLIS;
 
     PayloadDownloader(VersionChain chain, SyncExecutor executor, int pushUpstreamCount, Metrics metrics) {
@@ -209,7 +217,7 @@ final class PayloadDownloader {
                     || (push && upstream.isOrigin());
             if (verifiable
                     && upstream.isTopicAllowed(topic)
-                    && !earlyDeltasByTopic.containsKey(topic)
+                    && !earlyDeltas.containsRow(topic)
                     && isNeeded.test(topic, next.getValue())) {
                 firstVersions.put(topic, next.getValue());
                 knownBytes += digest == null ? 0 : digest.length();
@@ -253,21 +261,21 @@ final class PayloadDownloader {
         long revision = chain.getRevision();
         for (Payload payload : batch) {
             chain.acceptPayload(payload, upstream.getCandidateTrustRoots());
-            if (upstream.isOrigin() && chain.isNextPayload(payload)) {
-                earlyDeltasByTopic.put(payload.topic(), new EarlyDelta(upstream, payload));
+            if (upstream.isOrigin() && chain.isAwaitingManifest(payload)) {
+                earlyDeltas.put(payload.topic(), payload.version(), new EarlyDelta(upstream, payload));
             }
         }
         if (chain.getRevision() != revision) {
             upstream.recordDelivery(body.length);
         }
-        earlyDeltasByTopic.values().removeIf(this::tryAcceptEarlyDelta);
+        earlyDeltas.values().removeIf(this::tryAcceptEarlyDelta);
     }
 
     /** Returns false while the delta's manifest is missing. */
     private boolean tryAcceptEarlyDelta(EarlyDelta delta) {
         try {
             chain.acceptPayload(delta.payload(), List.of());
-            return !chain.isNextPayload(delta.payload());
+            return !chain.isAwaitingManifest(delta.payload());
         } catch (VerificationException e) {
             delta.upstream().close(DropReason.INVALID, e.getMessage());
             return true;

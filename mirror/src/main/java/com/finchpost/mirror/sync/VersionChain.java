@@ -128,7 +128,16 @@ final class VersionChain {
         appendEmptyDeltas(topic);
     }
 
-    boolean isNextPayload(Payload payload) {
+    /** Returns whether {@code payload} is a delta beyond the head, of a topic that has every delta up to the head. */
+    boolean isAwaitingManifest(Payload payload) {
+        Long nextVersion = nextVersions.get(payload.topic());
+        return payload.topic() != Topics.GLOBAL
+                && nextVersion != null
+                && payload.version() >= nextVersion
+                && getPendingManifest(payload.topic()) == null;
+    }
+
+    private boolean isNextPayload(Payload payload) {
         Long nextVersion = nextVersions.get(payload.topic());
         return nextVersion != null && payload.version() == nextVersion;
     }

@@ -1,5 +1,5 @@
 /**
- * Follows the version feed through the meshes, and relays it. See docs/sync.md.
+ * Follows the version feed through the meshes, and relays it. See docs/design/sync.md.
  *
  * <p>{@code Mesh} and {@code OriginLinks} choose the upstreams, and {@code PayloadDownloader} fetches what they
  * announce. {@code VersionChain} verifies each payload before it enters the feed log, from which it is relayed at once

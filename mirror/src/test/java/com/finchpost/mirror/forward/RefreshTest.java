@@ -16,14 +16,17 @@ import com.finchpost.protocol.index.IndexKeys;
 import com.finchpost.protocol.proof.KeyRange;
 import com.finchpost.protocol.proof.Query;
 import com.finchpost.protocol.tree.Mutation;
+import com.finchpost.protocol.tree.RecordKey;
 import com.finchpost.protocol.tree.ShardSet;
 import com.finchpost.protocol.version.SignedRoot;
 import com.finchpost.replica.lookup.SectionBatch;
 import com.finchpost.replica.lookup.SectionHandler;
 import com.finchpost.replica.testing.TestOrigin;
 import com.finchpost.replica.testing.TestServer;
+import com.google.common.collect.Lists;
 import java.time.Duration;
 import java.util.List;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -88,16 +91,45 @@ class RefreshTest extends FleetTestBase {
     }
 
     @Test
+    void sectionsBeyondOneBatchOfAShardAreRefreshedToo() throws Exception {
+        int queriesPerCompany = 11;
+        // Adjacent buckets, far from the score's. The index holds 16 keys of one company.
+        long firstWord = (SCORE_KEY.partitionHash().word0() & Long.MIN_VALUE) ^ Long.MIN_VALUE;
+        List<RecordKey> keys = LongStream.range(0, 3)
+                .mapToObj(index -> new Hash(firstWord + (index << (Long.SIZE - TestOrigin.BUCKET_BITS)), 1, 2, 3))
+                .map(company -> new RecordKey(company, SCORE_KEY.sortKey()))
+                .toList();
+        mirror.replica().activate(publishMutations(Lists.transform(keys, key -> TestOrigin.createPut(key, "1"))));
+        for (int index = 0; index < keys.size() * queriesPerCompany; index++) {
+            Hash company = keys.get(index / queriesPerCompany).partitionHash();
+            Query query = Query.of(CompanyKeys.createReviewRange(company, 1 + index % queriesPerCompany));
+            long writtenBytes = mirror.cache().getEntries().getWrittenBytes();
+            for (int count = 0; count < 2; count++) {
+                assertThat(mirror.server().sendLookup(query, "").join().status())
+                        .isEqualTo(200);
+            }
+            await().atMost(TIMEOUT)
+                    .pollInterval(Duration.ofMillis(5))
+                    .until(() -> mirror.cache().getEntries().getWrittenBytes() > writtenBytes);
+        }
+
+        publishMutations(Lists.transform(keys, key -> TestOrigin.createPut(key, "2")));
+
+        waitForRefreshCount(SectionBatch.MAX_ENTRY_COUNT + 1);
+        assertThat(holder.server().countRequests(SectionBatch.PATH)).isEqualTo(2);
+    }
+
+    @Test
     void editsWithoutReadsStopTheRefreshes() throws Exception {
-        // The two repeated reads allow four refreshes.
-        for (int count = 1; count <= 4; count++) {
+        // The two repeated reads allow eight refreshes.
+        for (int count = 1; count <= 8; count++) {
             mirror.replica().activate(publishMutation(TestOrigin.createPut(SCORE_KEY, "edit-" + count)));
             waitForRefreshCount(count);
         }
         mirror.replica().activate(publishMutation(TestOrigin.createPut(SCORE_KEY, "last")));
 
-        await().during(Duration.ofMillis(500)).until(() -> holder.server().countRequests(SectionBatch.PATH) == 4);
-        assertThat(mirror.server().lookUpValue(SCORE_KEY)).isEqualTo("last@6");
+        await().during(Duration.ofMillis(500)).until(() -> holder.server().countRequests(SectionBatch.PATH) == 8);
+        assertThat(mirror.server().lookUpValue(SCORE_KEY)).isEqualTo("last@10");
     }
 
     @Test
@@ -139,10 +171,14 @@ class RefreshTest extends FleetTestBase {
                 .containsSequence(PaddedFrames.encodeSection(origin, SCORE_QUERY));
     }
 
-    /** Publishes a version on both mirrors, and returns its root, which neither has. */
     private SignedRoot publishMutation(Mutation mutation) throws Exception {
-        SignedRoot root = origin.sealVersion(List.of(mutation));
-        applyLatestVersion(holder, new DeltaBatch(List.of(mutation), ShardSet.EMPTY));
+        return publishMutations(List.of(mutation));
+    }
+
+    /** Publishes a version on both mirrors, and returns its root, which neither has. */
+    private SignedRoot publishMutations(List<Mutation> mutations) throws Exception {
+        SignedRoot root = origin.sealVersion(mutations);
+        applyLatestVersion(holder, new DeltaBatch(mutations, ShardSet.EMPTY));
         applyLatestVersion(mirror, new DeltaBatch(List.of(), ShardSet.EMPTY));
         return root;
     }

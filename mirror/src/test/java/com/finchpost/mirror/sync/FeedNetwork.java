@@ -164,6 +164,10 @@ final class FeedNetwork implements AutoCloseable {
         sealing = false;
     }
 
+    synchronized void resumeSealing() {
+        sealing = true;
+    }
+
     private synchronized void sealPeriodicVersion() {
         if (sealing) {
             sealVersion();

@@ -2,6 +2,7 @@ package com.finchpost.mirror.sync;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 
 import com.finchpost.mirror.peer.PeerTable;
 import com.finchpost.mirror.peer.Scheduler;
@@ -12,6 +13,7 @@ import com.finchpost.protocol.tree.TreeHashes;
 import com.finchpost.protocol.version.VersionHeader;
 import com.finchpost.replica.feed.FeedCredential;
 import com.finchpost.replica.feed.FeedLog;
+import com.finchpost.replica.feed.PayloadQuery;
 import com.finchpost.replica.feed.Topics;
 import com.finchpost.server.Metrics;
 import com.finchpost.transport.AddressPolicy;
@@ -21,11 +23,14 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class PayloadDownloaderTest {
     private static final int TOPIC = Topics.ofShard(0);
@@ -57,8 +62,10 @@ class PayloadDownloaderTest {
         network.close();
     }
 
-    @Test
-    void slotDeltaThatPrecedesItsManifestIsKeptUntilTheManifestArrives() throws IOException {
+    /** The origin sends a slot's delta once, so a discarded one would have to wait in the fallback queue. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 3})
+    void slotDeltasThatPrecedeTheirManifestsAreKeptUntilTheManifestsArrive(int versionCount) throws IOException {
         RecordingMirror relay = network.addMirror(List.of(), SyncConfig.DEFAULT);
         relay.peers.setDirectory(List.of(relay.entry), network.origins);
         String ownId = network.addMirror(List.of(0), SyncConfig.DEFAULT).entry.id();
@@ -70,15 +77,22 @@ class PayloadDownloaderTest {
         long version = network.getVersion() + 1;
         runSyncUntil(manifestSource, () -> chain.getHead().getVersion() == version - 1);
         chain.followShards(new DeltaCursors(chain.getShardCount(), Map.of(0, version)));
+        var versionsSealed = new CompletableFuture<Void>();
+        network.originFault = (route, handler) -> route.path().equals(PayloadQuery.PATH)
+                ? request -> versionsSealed.thenCompose(_ -> assertDoesNotThrow(() -> handler.handle(request)))
+                : handler;
         runSyncUntil(origin, origin::hasAnswered);
         double initialBytes = metrics.getTotal(Synchronizer.RECEIVED_BYTES_METRIC);
 
-        network.sealVersion();
+        for (int index = 0; index < versionCount; index++) {
+            network.sealVersion();
+        }
+        versionsSealed.complete(null);
         runSyncUntil(origin, () -> metrics.getTotal(Synchronizer.RECEIVED_BYTES_METRIC) > initialBytes);
         assertThat(chain.getNextVersions()).containsEntry(TOPIC, version);
 
-        runSyncUntil(manifestSource, () -> chain.getHead().getVersion() == version);
-        assertThat(chain.getNextVersions()).containsEntry(TOPIC, version + 1);
+        runSyncUntil(manifestSource, () -> chain.getHead().getVersion() == network.getVersion());
+        assertThat(chain.getNextVersions()).containsEntry(TOPIC, version + versionCount);
     }
 
     @Test

@@ -29,6 +29,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
@@ -71,7 +72,7 @@ class SynchronizerTest {
         }
         network.mirrors.subList(0, 8).forEach(mirror -> mirror.fault = REFUSE_ALL);
         network.mirrors.subList(8, 11).forEach(mirror -> mirror.fault = FeedFault.FORGED_DELTA.createDecorator());
-        network.publishDirectory();
+        startAtCommonVersion();
         awaitNewVersions(1, network.mirrors);
         Metrics metrics = network.originServer.getMetrics();
         double sentBefore = metrics.getTotal(FeedServer.SENT_BYTES_METRIC);
@@ -311,6 +312,36 @@ class SynchronizerTest {
         subject.assertEditsAreExact();
     }
 
+    /** A real store then repairs the buckets that differ from the top tree. */
+    @Test
+    void deltasThatPrecedeTheOnlyHoldersStartAreSkipped() throws IOException {
+        RecordingMirror firstHolder = network.addRelay();
+        RecordingMirror manifestSource = network.addMirror(List.of(1), SyncConfig.DEFAULT);
+        manifestSource.peers.setDirectory(List.of(manifestSource.entry), network.origins);
+        RecordingMirror subject = network.addMirror(List.of(0), SyncConfig.DEFAULT);
+        subject.followMirrors(firstHolder, manifestSource);
+        awaitNewVersions(1, List.of(subject));
+        subject.followMirrors(manifestSource);
+        await().atMost(TIMEOUT)
+                .until(() -> subject.synchronizer.getStatus().upstreams().size() == 1);
+        long missedVersion = network.getVersion() + 1;
+        awaitNewVersions(5, List.of(manifestSource));
+        RecordingMirror laterHolder = network.addRelay();
+        awaitNewVersions(1, List.of(laterHolder));
+
+        subject.followMirrors(manifestSource, laterHolder);
+
+        awaitNewVersions(1, List.of(subject));
+        List<Long> versions = subject.listEditVersions(0);
+        assertThat(versions).isSorted().doesNotHaveDuplicates().doesNotContain(missedVersion);
+        assertThat(versions)
+                .containsSequence(
+                        LongStream.rangeClosed(laterHolder.listEditVersions(0).getFirst(), versions.getLast())
+                                .boxed()
+                                .toList());
+        assertThat(subject.resynchronizedVersions).hasSize(1);
+    }
+
     @Test
     void falseGapInAShardDiscardsNoDelta() throws IOException {
         RecordingMirror liar = network.addRelay();
@@ -516,6 +547,18 @@ class SynchronizerTest {
 
         assertThat(Collections.max(versionLags)).isEqualTo(8);
         subject.assertEditsAreExact();
+    }
+
+    /** Prevents the gap of {@link #deltasThatPrecedeTheOnlyHoldersStartAreSkipped}, however long the start takes. */
+    private void startAtCommonVersion() {
+        // The second version releases the first root.
+        await().atMost(TIMEOUT).until(() -> network.getVersion() >= 2);
+        network.stopSealing();
+        network.publishDirectory();
+        await().atMost(TIMEOUT)
+                .until(() ->
+                        network.mirrors.stream().allMatch(mirror -> mirror.appliedVersion == network.getVersion()));
+        network.resumeSealing();
     }
 
     private RecordingMirror missVersions(int versionCount) throws IOException {

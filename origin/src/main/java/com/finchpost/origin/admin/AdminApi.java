@@ -22,7 +22,7 @@ import java.util.TreeMap;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
-/** The paths and JSON bodies of the admin API; see docs/operator.md. */
+/** The paths and JSON bodies of the admin API; see docs/guides/operator.md. */
 public final class AdminApi {
     static final String OVERVIEW_PATH = "/v1/admin/overview";
     static final String COMMANDS_PATH = "/v1/admin/commands";

@@ -1,5 +1,5 @@
 /**
- * The HTTP APIs of operators and moderators, and their clients. See docs/operator.md.
+ * The HTTP APIs of operators and moderators, and their clients. See docs/guides/operator.md.
  *
  * <p>{@code AdminApi} covers the network's administration, and {@code RecordApi} the reading of records and their
  * history. Each defines its paths and bodies once, for both its endpoints and its client. Backups and exports are

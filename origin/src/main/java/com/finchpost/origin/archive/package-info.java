@@ -1,6 +1,6 @@
 /**
  * The archive: base backups and a continuous copy of the committed log, in a directory that no origin node can write.
- * See docs/archive.md.
+ * See docs/guides/archive.md.
  *
  * <p>The {@link com.finchpost.origin.archive.Catalog} is the only index of the directory. It is replaced atomically, after
  * the data that it lists is durable and before the files that it no longer lists are deleted. Every other file is a

@@ -21,7 +21,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The operator's description of a network; see docs/operator.md. Null selects the default.
+ * The operator's description of a network; see docs/guides/operator.md. Null selects the default.
  *
  * @param origins the first one imports the records
  * @param mirrors initial directory entries, whose shards stay fixed until the mirror itself sends an update

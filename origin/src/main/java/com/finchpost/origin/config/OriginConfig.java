@@ -17,7 +17,7 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The contents of a node's {@code origin.json}; see docs/operator.md.
+ * The contents of a node's {@code origin.json}; see docs/guides/operator.md.
  *
  * @param directory holds the node's {@link NodeFiles}; relative to the configuration file
  * @param trustRoot the network's first trust root

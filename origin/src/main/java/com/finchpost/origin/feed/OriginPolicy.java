@@ -1,5 +1,6 @@
 package com.finchpost.origin.feed;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import com.finchpost.protocol.directory.DirectoryEntry;
@@ -14,6 +15,7 @@ import com.finchpost.replica.feed.Topics;
 import com.finchpost.server.HttpException;
 import com.google.common.base.Ticker;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -41,12 +43,17 @@ final class OriginPolicy implements FeedPolicy {
     /** How many versions before the newest a slot's new holder gets without queueing. */
     private static final int SLOT_BACKLOG_VERSIONS = 2;
 
+    /** Replaces that limit for the versions that the slot has sent to no earlier holder. */
+    private static final int MAX_UNSENT_BACKLOG_VERSIONS = 32;
+
     /** Covers the delay with which a mirror learns the cluster time from manifests. */
     private static final long TERM_GRACE_MILLIS = 2_000;
 
     private static final int MAX_CACHED_CREDENTIALS = 50_000;
 
     private record Grant(String mirrorId, int topic) {}
+
+    private record SlotKey(int topic, int index) {}
 
     private final String ownNodeId;
     private final FeedLog log;
@@ -56,6 +63,9 @@ final class OriginPolicy implements FeedPolicy {
 
     /** The lowest version that each slot holder can still get without queueing. */
     private final Map<Grant, Long> nextVersions = new HashMap<>();
+
+    /** The version after the newest that each slot has sent to any of its holders. */
+    private final Map<SlotKey, Long> firstUnsentVersions = new HashMap<>();
 
     /** The shard slots whose holder has received an announcement in its term. */
     private final Set<Grant> announcedGrants = new HashSet<>();
@@ -69,6 +79,9 @@ final class OriginPolicy implements FeedPolicy {
 
     /** The guaranteed share of the slots' budget, less what they have sent. */
     private double unusedSlotBytes;
+
+    /** What slots have sent after their unused share was released to the fallback queue. Later releases repay it. */
+    private double lateSlotBytes;
 
     OriginPolicy(
             String networkId, String ownNodeId, FeedLog log, ScheduledExecutorService scheduler, Ticker budgetTicker) {
@@ -101,10 +114,12 @@ final class OriginPolicy implements FeedPolicy {
             nextVersions.keySet().removeIf(grant -> !isScheduled(grant));
             announcedGrants.removeIf(grant -> !isScheduled(grant));
             copies = FALLBACK_COPIES / originCount;
-            releasedBytes = Math.max(0, unusedSlotBytes);
             double guaranteedCopies = GUARANTEED_SLOT_SHARE * schedule.countSlots(ownNodeId);
             double guaranteedBytes = guaranteedCopies * byteCount;
             maxCopies = copies + guaranteedCopies;
+            double releasableBytes = Math.max(0, unusedSlotBytes);
+            releasedBytes = Math.max(0, releasableBytes - lateSlotBytes);
+            lateSlotBytes = Math.clamp(lateSlotBytes - releasableBytes, 0, guaranteedCopies * log.getRetainedBytes());
             // A deficit is carried for one version, because a holder may download late.
             unusedSlotBytes = Math.clamp(unusedSlotBytes + guaranteedBytes, 0, guaranteedBytes);
         }
@@ -172,24 +187,58 @@ final class OriginPolicy implements FeedPolicy {
 
     private synchronized List<Payload> readGrantedBatch(String mirrorId, Map<Integer, Long> firstVersions) {
         Map<Integer, Long> granted = new HashMap<>();
+        Map<Integer, List<SlotKey>> slotsByTopic = new HashMap<>();
         firstVersions.forEach((topic, version) -> {
             Grant grant = new Grant(mirrorId, topic);
-            if (isScheduled(grant)
-                    && version >= nextVersions.getOrDefault(grant, newestVersion - SLOT_BACKLOG_VERSIONS)) {
+            List<SlotKey> slots = listSlots(grant);
+            if (!slots.isEmpty() && version >= nextVersions.getOrDefault(grant, computeFirstGrantedVersion(slots))) {
                 granted.put(topic, version);
+                slotsByTopic.put(topic, slots);
             }
         });
         List<Payload> batch = log.readBatch(granted, Payload.MAX_BATCH_BYTES);
-        unusedSlotBytes -= (double) Payload.sumLengths(batch);
-        batch.forEach(payload -> nextVersions.put(new Grant(mirrorId, payload.topic()), payload.version() + 1));
+        for (Payload payload : batch) {
+            nextVersions.put(new Grant(mirrorId, payload.topic()), payload.version() + 1);
+            for (SlotKey slot : requireNonNull(slotsByTopic.get(payload.topic()))) {
+                firstUnsentVersions.merge(slot, payload.version() + 1, Math::max);
+            }
+            if (payload.version() < newestVersion - SLOT_BACKLOG_VERSIONS) {
+                lateSlotBytes += payload.getLength();
+            } else {
+                unusedSlotBytes -= payload.getLength();
+            }
+        }
         return batch;
     }
 
+    /** A new holder may continue where its predecessors stopped, so that a late topic does not lose its slots. */
+    private long computeFirstGrantedVersion(List<SlotKey> slots) {
+        long firstUnsentVersion = slots.stream()
+                .mapToLong(slot -> firstUnsentVersions.getOrDefault(slot, 0L))
+                .min()
+                .orElseThrow();
+        return Math.clamp(
+                firstUnsentVersion, newestVersion - MAX_UNSENT_BACKLOG_VERSIONS, newestVersion - SLOT_BACKLOG_VERSIONS);
+    }
+
     private boolean isScheduled(Grant grant) {
+        return !listSlots(grant).isEmpty();
+    }
+
+    /** Returns this node's slots that {@code grant} holds now, or held within {@link #TERM_GRACE_MILLIS}. */
+    private List<SlotKey> listSlots(Grant grant) {
         long nowMillis = newestTimestampMillis + NANOSECONDS.toMillis(System.nanoTime() - newestOfferNanos);
-        return Stream.of(nowMillis, nowMillis - TERM_GRACE_MILLIS)
-                .flatMap(timeMillis -> schedule.getSlots(grant.topic(), timeMillis).stream())
-                .anyMatch(slot -> slot.mirrorId().equals(grant.mirrorId())
-                        && slot.origin().id().equals(ownNodeId));
+        List<SlotKey> keys = new ArrayList<>();
+        for (long timeMillis : List.of(nowMillis, nowMillis - TERM_GRACE_MILLIS)) {
+            List<SlotSchedule.Slot> slots = schedule.getSlots(grant.topic(), timeMillis);
+            for (int index = 0; index < slots.size(); index++) {
+                SlotSchedule.Slot slot = slots.get(index);
+                if (slot.mirrorId().equals(grant.mirrorId())
+                        && slot.origin().id().equals(ownNodeId)) {
+                    keys.add(new SlotKey(grant.topic(), index));
+                }
+            }
+        }
+        return keys;
     }
 }

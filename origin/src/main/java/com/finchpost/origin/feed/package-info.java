@@ -1,5 +1,5 @@
 /**
- * The origin's end of the version feed. See docs/sync.md.
+ * The origin's end of the version feed. See docs/design/sync.md.
  *
  * <p>Its egress depends on the edit rate, and not on the number of mirrors. {@code OriginPolicy} sends each payload at
  * once to the holders of a fixed number of scheduled slots, from which the meshes spread it. Any other mirror waits in

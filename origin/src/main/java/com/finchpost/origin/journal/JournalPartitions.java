@@ -20,7 +20,7 @@ import java.util.List;
 
 /**
  * The partitions of the data tree in which the origin keeps a journal, so that mirrors carry it through a restore. Each
- * minute uses the next partition of a ring. No company name yields one of them. docs/origin.md has the formats, which are
+ * minute uses the next partition of a ring. No company name yields one of them. docs/design/origin.md has the formats, which are
  * part of the log format.
  */
 public final class JournalPartitions {

@@ -58,8 +58,11 @@ public final class LogFormat {
     /** From this format, each seal appends its root to the public log of roots. */
     public static final int ROOT_LOG = ARCHIVE;
 
+    /** That of release 0.7.0; see docs/formats/records.md. */
+    public static final int TAKEDOWN_RECORDS = 6;
+
     /** The format of a new or restored network. */
-    public static final int LATEST = ARCHIVE;
+    public static final int LATEST = TAKEDOWN_RECORDS;
 
     private static final Bytes KEY = Bytes.ofUtf8("log-format");
 

@@ -132,6 +132,49 @@ class OriginPolicyTest {
     }
 
     @Test
+    void lateSlotHolderGetsWhatItsPredecessorHasNotDownloaded() {
+        long downloadedVersion = sealVersion();
+        FeedCredential predecessor = findFirstSlotHolder(downloadedVersion);
+        assertThat(policy.readBatch(predecessor, Map.of(Topics.GLOBAL, downloadedVersion)))
+                .isDone();
+        long newestVersion = 0;
+        for (int index = 0; index < 15; index++) {
+            newestVersion = sealVersion();
+        }
+        FeedCredential successor = findFirstSlotHolder(newestVersion);
+        // Exhausts the fallback queue's budget.
+        requestFromAll(
+                CREDENTIALS.stream()
+                        .filter(credential -> !credential.equals(successor))
+                        .toList(),
+                downloadedVersion);
+
+        assertThat(policy.readBatch(successor, Map.of(Topics.GLOBAL, downloadedVersion)))
+                .isNotDone();
+        assertThat(policy.readBatch(successor, Map.of(Topics.GLOBAL, downloadedVersion + 1))
+                        .getNow(List.of()))
+                .hasSize(15);
+        assertThat(policy.readBatch(successor, Map.of(Topics.GLOBAL, downloadedVersion + 1)))
+                .isNotDone();
+    }
+
+    @Test
+    void egressStaysWithinTheBudgetWhenSlotHoldersDownloadOnlyBacklogs() {
+        for (int round = 0; round < 20; round++) {
+            long firstVersion = sealVersion();
+            for (int index = 1; index < 24; index++) {
+                sealVersion();
+            }
+            for (FeedCredential credential : CREDENTIALS) {
+                var _ = policy.readBatch(credential, Map.of(Topics.GLOBAL, firstVersion))
+                        .thenAccept(batch -> sentBytes.add(Payload.sumLengths(batch)));
+            }
+        }
+
+        assertThat(sentBytes.doubleValue() / log.getAppendedBytes()).isBetween(7.5, 9.0);
+    }
+
+    @Test
     void mirrorThatAsksRarelyOvertakesThoseThatAskConstantly() {
         long version = 0;
         for (int index = 0; index < 30; index++) {
@@ -393,6 +436,13 @@ class OriginPolicyTest {
             tickerOffsetNanos += SECONDS.toNanos(1);
             requestFromAll(CREDENTIALS.subList(0, mirrorCount), sealVersion(1_100));
         }
+    }
+
+    private static FeedCredential findFirstSlotHolder(long version) {
+        SlotSchedule.Slot slot = new SlotSchedule(MIRRORS, ORIGINS)
+                .getSlots(Topics.GLOBAL, version * 1_000)
+                .getFirst();
+        return signCredential(slot.mirrorId(), ORIGIN_AUDIENCE);
     }
 
     private long countAdmittedAnnouncements() {

@@ -8,7 +8,10 @@ import com.github.luben.zstd.ZstdException;
 import java.nio.ByteBuffer;
 import java.util.Set;
 
-/** The {@code section} framing of docs/protocol.md: bytes with their length, as one zstd frame when that is smaller. */
+/**
+ * The {@code section} framing of docs/formats/protocol.md: bytes with their length, as one zstd frame when that is
+ * smaller.
+ */
 public final class CompressedBlock {
     static final int IDENTITY = 0;
     static final int ZSTD = 1;
@@ -62,9 +65,15 @@ public final class CompressedBlock {
         }
     }
 
-    /** Encodes the content of a peer's {@code block} again. Decoders differ in which malformed frames they accept. */
-    public static byte[] recompress(byte[] block, int maxContentBytes) throws VerificationException {
-        return encode(decode(block, maxContentBytes));
+    /** Returns an uncompressed block with the content of {@code block}, which is {@code block} itself if it is one. */
+    public static byte[] decompress(byte[] block, int maxContentBytes) throws VerificationException {
+        ByteReader reader = new ByteReader(block);
+        if (reader.readU8() != IDENTITY) {
+            return encodeUncompressed(decode(block, maxContentBytes));
+        }
+        reader.skipBytes(reader.readVarint(maxContentBytes));
+        reader.expectEnd();
+        return block;
     }
 
     /** Returns the content of {@code block}, which must hold nothing else. */

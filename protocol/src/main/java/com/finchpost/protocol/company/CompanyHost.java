@@ -15,7 +15,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.regex.Pattern;
 
-/** The host normalisation of docs/protocol.md, applied on write and on lookup. */
+/** The host normalisation of docs/formats/protocol.md, applied on write and on lookup. */
 public final class CompanyHost {
     private static final int MAX_LENGTH = 253;
     private static final int MAX_LABEL_LENGTH = 63;

@@ -7,7 +7,7 @@ import com.finchpost.protocol.tree.RecordKey;
 import com.google.common.collect.ImmutableSet;
 import java.util.stream.IntStream;
 
-/** The partitions of the data tree that hold the origin's journals and its list of aliases, and no company; see docs/origin.md. */
+/** The partitions of the data tree that hold the origin's journals and its list of aliases, and no company; see docs/design/origin.md. */
 public final class ReservedPartitions {
     /** One per minute for 25 hours, which exceeds the retention of outcomes. */
     private static final int PARTITION_COUNT = 1500;

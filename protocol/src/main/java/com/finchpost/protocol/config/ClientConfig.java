@@ -20,7 +20,7 @@ import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** The contents of {@code client.json}; see docs/protocol.md. */
+/** The contents of {@code client.json}; see docs/formats/protocol.md. */
 public record ClientConfig(
         int format,
         String trustRoot,

@@ -6,7 +6,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Stream;
 
-/** The region in which a client looks first, until it has measured one. See docs/client.md. */
+/** The region in which a client looks first, until it has measured one. See docs/design/selection.md. */
 public final class RegionPrior {
     private RegionPrior() {}
 

@@ -24,7 +24,13 @@ public final class BucketSection {
     /** Verifies a section by itself, as a forwarding mirror does, and returns one result per range. */
     public static List<RangeResult> verify(byte[] section, Query subQuery, Hash bucketHash)
             throws VerificationException {
-        ProofNode proof = decode(section, subQuery);
+        return verifyContent(CompressedBlock.decode(section, subQuery.getMaxAnswerBytes()), subQuery, bucketHash);
+    }
+
+    /** Verifies the decompressed content of a section. */
+    public static List<RangeResult> verifyContent(byte[] content, Query subQuery, Hash bucketHash)
+            throws VerificationException {
+        ProofNode proof = ProofCodec.forQuery(subQuery).decode(content);
         Hash actual = proof.computeHash();
         if (!actual.equals(bucketHash)) {
             throw VerificationException.badProof("section hashes to " + actual + ", expected " + bucketHash);

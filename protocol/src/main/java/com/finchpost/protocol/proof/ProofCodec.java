@@ -13,7 +13,7 @@ import java.util.Deque;
 import java.util.List;
 import java.util.Optional;
 
-/** The uncompressed {@code proof} encoding of docs/protocol.md, which is relative to a bucket's sub-query. */
+/** The uncompressed {@code proof} encoding of docs/formats/protocol.md, which is relative to a bucket's sub-query. */
 public final class ProofCodec {
     /** The longest trie path: the partition hash, nine bits per sort-key byte, and the terminator. */
     static final int MAX_DEPTH = 256 + 9 * Limits.MAX_KEY_BYTES + 1;

@@ -1,6 +1,6 @@
 /**
  * The public log of roots: RFC 6962 trees in the C2SP formats for checkpoints, tiles and cosignatures. See
- * docs/root-log.md.
+ * docs/guides/root-log.md.
  *
  * <p>Each key epoch has its own log, which its online key signs. So the offline-signed trust root alone determines which
  * log must contain a root, and a rotation, recovery or restore never rewrites a tree. A log starts with the trust roots

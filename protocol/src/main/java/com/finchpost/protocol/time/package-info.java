@@ -1,5 +1,5 @@
 /**
- * Time proofs, with which a client bounds the present without trusting its wall clock. See docs/time.md.
+ * Time proofs, with which a client bounds the present without trusting its wall clock. See docs/design/time.md.
  *
  * <p>A client sends a random nonce, and the origin signs that it received the nonce by a certain time. One signature
  * serves many clients: a {@code NonceBatch} is a Merkle tree whose root is itself a nonce, so the origin batches the

@@ -4,7 +4,7 @@ import com.finchpost.protocol.codec.ByteWriter;
 import com.finchpost.protocol.codec.Bytes;
 import com.finchpost.protocol.codec.Hash;
 
-/** The domain-separated hashes of docs/protocol.md. */
+/** The domain-separated hashes of docs/formats/protocol.md. */
 public final class TreeHashes {
     private static final byte LEAF_PREFIX = 0x00;
     private static final byte BRANCH_PREFIX = 0x01;

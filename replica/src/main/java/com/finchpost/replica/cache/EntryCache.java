@@ -30,6 +30,9 @@ public final class EntryCache implements Closeable {
     /** A full file admits a new key at this number of recent reads. */
     static final int MIN_ADMITTED_READ_COUNT = 3;
 
+    /** A smaller block from another node needs only one read per this many bytes. */
+    static final int ADMITTED_BYTES_PER_READ = 2048;
+
     /** The records of a key that are searched. The newest ones can belong to versions that are not active yet. */
     private static final int MAX_SEARCHED_RECORDS = 6;
 
@@ -193,7 +196,8 @@ public final class EntryCache implements Closeable {
     private boolean writeBlock(CacheKey key, CacheEntry entry, BooleanSupplier isServed) {
         RecordChain chain = loadWrittenChain(key.id(), _ -> true);
         if (chain == null || !Arrays.equals(chain.key().name(), key.name())) {
-            return isAdmitted(key) && appendEntry(key, compressBlock(entry), Priority.REMOTE, isServed);
+            boolean isSmall = entry.body().length <= ADMITTED_BYTES_PER_READ * sketch.getReadCount(key.id());
+            return (isSmall || isAdmitted(key)) && appendEntry(key, compressBlock(entry), Priority.REMOTE, isServed);
         }
         byte[] difference = entry.body().length >= MIN_DIFFERENCE_BLOCK_BYTES
                         && chain.differenceCount() < RecordChain.MAX_DIFFERENCE_COUNT

@@ -1,5 +1,5 @@
 /**
- * A persistent cache of byte strings that are derived from subtrees. See docs/mirror.md.
+ * A persistent cache of byte strings that are derived from subtrees. See docs/design/mirror.md.
  *
  * <p>An entry carries the hash of its subtree, and the reader compares that with the version being served, so nothing
  * is invalidated. The {@code PageFile} is an append-only log of checksummed {@code PageRecord}s in memory-mapped

@@ -1,5 +1,5 @@
 /**
- * The wire formats and the serving side of the version feed. See docs/sync.md.
+ * The wire formats and the serving side of the version feed. See docs/design/sync.md.
  *
  * <p>Each version has one {@code Payload} per topic: the global one, and one for each shard. A subscriber long-polls
  * for an {@code Announcement}, and downloads what it lacks from the node's {@code FeedLog}. Payloads are verified

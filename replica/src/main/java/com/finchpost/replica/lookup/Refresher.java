@@ -40,8 +40,11 @@ import org.slf4j.LoggerFactory;
 public final class Refresher implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(Refresher.class);
 
-    /** Refreshing follows the mirror's own traffic, so an edit burst or an idle mirror adds no load to the holders. */
-    private static final int REFRESHES_PER_READ = 2;
+    /**
+     * Refreshing follows the mirror's own traffic, so an idle mirror adds no load to the holders. At its peak, a higher
+     * limit would saturate one core at 3,000 edits/s; see journal/mirror-at-peak.md.
+     */
+    static final int REFRESHES_PER_READ = 4;
 
     private static final int MAX_SAVED_REFRESH_COUNT = 512;
     private static final Duration VERSION_TIMEOUT = Duration.ofSeconds(1);
@@ -96,8 +99,8 @@ public final class Refresher implements AutoCloseable {
         }
         try {
             if (latest != null && previous != null && latest.getVersion() != lastVersion) {
-                selectRefreshes(previous.topTree(), latest.topTree())
-                        .values()
+                selectRefreshes(previous.topTree(), latest.topTree()).values().stream()
+                        .flatMap(refreshes -> Lists.partition(refreshes, SectionBatch.MAX_ENTRY_COUNT).stream())
                         .forEach(refreshes -> sendBatch(latest.getVersion(), refreshes));
             }
         } catch (RuntimeException | VerificationException e) {
@@ -116,12 +119,10 @@ public final class Refresher implements AutoCloseable {
             if (refresh == null) {
                 continue;
             }
-            List<Refresh> refreshes = refreshesByShard.computeIfAbsent(
-                    source.getShard(refresh.bucket().query()), _ -> new ArrayList<>());
-            if (refreshes.size() < SectionBatch.MAX_ENTRY_COUNT) {
-                refreshes.add(refresh);
-                refreshBudget--;
-            }
+            refreshesByShard
+                    .computeIfAbsent(source.getShard(refresh.bucket().query()), _ -> new ArrayList<>())
+                    .add(refresh);
+            refreshBudget--;
         }
         return refreshesByShard;
     }
@@ -185,13 +186,10 @@ public final class Refresher implements AutoCloseable {
         byte[] section = base.decodeResponse(result, UNLIMITED);
         if (CompressedBlock.readContentLength(section, query.getMaxAnswerBytes())
                 <= SectionDifference.MAX_CONTENT_BYTES) {
+            // The cache compresses the content itself, so that no client gets the peer's frame.
+            section = CompressedBlock.decompress(section, SectionDifference.MAX_CONTENT_BYTES);
             BucketSection.verify(section, query, bucketHash);
-            // The cache compresses the content itself; see CompressedBlock.recompress.
-            if (cache.putSection(
-                    refresh.bucket(),
-                    bucketHash,
-                    CompressedBlock.encodeUncompressed(
-                            CompressedBlock.decode(section, SectionDifference.MAX_CONTENT_BYTES)))) {
+            if (cache.putSection(refresh.bucket(), bucketHash, section)) {
                 refreshCount.increment();
             }
         }

@@ -8,9 +8,11 @@ import com.finchpost.protocol.proof.ProofCodec;
 import com.finchpost.protocol.proof.ProofNode;
 import com.finchpost.protocol.proof.Query;
 import com.finchpost.transport.MemoryAccount;
+import com.google.common.base.Suppliers;
 import java.nio.ByteBuffer;
 import java.security.SecureRandom;
 import java.util.List;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The requester's side of a {@link SectionDifference}: the items of an outdated section. Immutable. */
@@ -18,11 +20,12 @@ public final class SectionBase {
     private static final SecureRandom SALTS = new SecureRandom();
 
     private final List<byte[]> items;
-    private final byte[] fingerprints;
+    private final Supplier<byte[]> fingerprints;
 
     SectionBase(List<byte[]> items, long salt) {
         this.items = items;
-        fingerprints = SectionDifference.encodeFingerprints(items, salt);
+        // A base that only decodes a response needs none.
+        fingerprints = Suppliers.memoize(() -> SectionDifference.encodeFingerprints(items, salt));
     }
 
     /**
@@ -51,7 +54,7 @@ public final class SectionBase {
 
     /** Returns the {@code fingerprints} that describe this base to a holder. The caller must not modify them. */
     public byte[] getFingerprints() {
-        return fingerprints;
+        return fingerprints.get();
     }
 
     /** Returns {@code response}, or uncompressed the section that it encodes. The caller must verify either. */

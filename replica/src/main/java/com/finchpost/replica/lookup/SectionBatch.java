@@ -10,7 +10,7 @@ import java.util.ArrayList;
 import java.util.List;
 
 /**
- * A request for the differences of several sections; docs/mirror.md has the formats.
+ * A request for the differences of several sections; docs/formats/nodes.md has the formats.
  *
  * @param version the version for which the holder may wait briefly
  */

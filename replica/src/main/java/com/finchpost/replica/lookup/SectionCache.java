@@ -61,9 +61,15 @@ final class SectionCache {
 
     private final EntryCache entries;
     private final Replica replica;
+    private final BooleanSupplier forwardsMostLookups;
     private final LongAdder repeatedReadCount = new LongAdder();
 
-    SectionCache(EntryCache entries, Replica replica) {
+    /**
+     * While {@code forwardsMostLookups} holds, partition proofs stay on the heap. One in the file would save a store read,
+     * and displace a forwarded section that saves a round trip; see journal/mirror-at-peak.md.
+     */
+    SectionCache(EntryCache entries, Replica replica, BooleanSupplier forwardsMostLookups) {
+        this.forwardsMostLookups = forwardsMostLookups;
         this.entries = entries;
         this.replica = replica;
     }
@@ -151,7 +157,11 @@ final class SectionCache {
         if (entry == null) {
             entry = readPartitionProof(snapshot, trie, outline, query, entries.loadBase(key, _ -> true), memory)
                     .toEntry(outline.getSubtreeHash(index));
-            entries.putEntry(key, entry, isServed);
+            if (forwardsMostLookups.getAsBoolean()) {
+                entries.bufferEntry(key, entry);
+            } else {
+                entries.putEntry(key, entry, isServed);
+            }
         }
         return outline.encodeSection(index, PartitionProof.fromEntry(entry));
     }

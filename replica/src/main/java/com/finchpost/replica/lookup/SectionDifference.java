@@ -17,8 +17,8 @@ import java.util.List;
 import java.util.Map;
 
 /**
- * Encodes a section relative to the fingerprints of a requester's {@link SectionBase}; docs/mirror.md has the formats.
- * The holder needs no old version of the bucket, so the base may have any age. Immutable.
+ * Encodes a section relative to the fingerprints of a requester's {@link SectionBase}; docs/formats/nodes.md has the
+ * formats. The holder needs no old version of the bucket, so the base may have any age. Immutable.
  */
 public final class SectionDifference {
     /** Bounds the work on an event loop. Larger sections are sent whole. */

@@ -21,6 +21,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
@@ -63,11 +64,16 @@ public final class SectionLoader {
     }
 
     public SectionLoader(
-            Replica replica, SectionSource forwarder, EntryCache entries, Executor diskExecutor, Metrics metrics) {
+            Replica replica,
+            SectionSource forwarder,
+            BooleanSupplier forwardsMostLookups,
+            EntryCache entries,
+            Executor diskExecutor,
+            Metrics metrics) {
         this.replica = replica;
         this.forwarder = forwarder;
         this.diskExecutor = diskExecutor;
-        cache = new SectionCache(entries, replica);
+        cache = new SectionCache(entries, replica, forwardsMostLookups);
         hitCount = createCounter(metrics, "cache");
         coalescedCount = createCounter(metrics, "coalesced");
         storeCount = createCounter(metrics, "store");

@@ -1,5 +1,5 @@
 /**
- * Answers lookups from cached, stored and forwarded sections. See docs/mirror.md.
+ * Answers lookups from cached, stored and forwarded sections. See docs/design/mirror.md.
  *
  * <p>{@code LookupHandler} pins one version and splits the query by bucket. {@code SectionLoader} supplies each
  * bucket's section from the cache, else from the store, else from a {@code SectionSource}; {@code SectionHandler} is

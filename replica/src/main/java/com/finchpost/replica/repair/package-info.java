@@ -1,5 +1,5 @@
 /**
- * Both sides of the repair protocol, which moves only the hashes and records that differ. See docs/repair.md.
+ * Both sides of the repair protocol, which moves only the hashes and records that differ. See docs/design/repair.md.
  *
  * <p>A {@code TopTreeJob} fetches a version's top tree, and a {@code BucketJob} then makes buckets equal to it. The
  * requester sends short salted fingerprints of what it has, and the source replaces those subtrees by references in its

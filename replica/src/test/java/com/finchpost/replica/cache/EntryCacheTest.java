@@ -165,6 +165,17 @@ class EntryCacheTest extends CacheTestBase {
     }
 
     @Test
+    void fullFileAdmitsASmallBlockAtItsFirstRead() {
+        putEntries(0, 400);
+        var smallEntry = new CacheEntry(createHash(0), CompressedBlock.encode(new byte[300]));
+        cache.recordRead(createKey(1000));
+        cache.recordRead(createKey(1001));
+
+        assertThat(cache.putBlock(createKey(1000), smallEntry, SERVED)).isTrue();
+        assertThat(cache.putBlock(createKey(1001), createEntry(0), SERVED)).isFalse();
+    }
+
+    @Test
     void readCountsOrderKeysThatAreReadThousandsOfTimes() {
         var sketch = new FrequencySketch(1 << 20);
         for (int count = 0; count < 50_000; count++) {

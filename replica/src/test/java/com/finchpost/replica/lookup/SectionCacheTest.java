@@ -34,10 +34,11 @@ class SectionCacheTest extends OriginTestBase {
 
     private SectionCache cache;
     private int sliceCount = 1;
+    private boolean forwardsMostLookups;
 
     @BeforeEach
     void createCache() {
-        cache = new SectionCache(origin.getCache(), origin.getReplica());
+        cache = new SectionCache(origin.getCache(), origin.getReplica(), () -> forwardsMostLookups);
     }
 
     @ParameterizedTest
@@ -79,6 +80,23 @@ class SectionCacheTest extends OriginTestBase {
         Query lastRecord = Query.of(KeyRange.ofPoint(new RecordKey(createPartition(1), createSortKey(1))));
         assertThat(verifySection(lastRecord)).as("short last record").isTrue();
         assertThat(verifySection(createFullQuery(1))).as("edited partition").isFalse();
+    }
+
+    @Test
+    void nodeThatForwardsMostLookupsKeepsPartitionProofsOnTheHeap() throws VerificationException {
+        origin.sealVersion(List.of(createPut(0, 1, "a"), createPut(1, 1, "b")));
+        forwardsMostLookups = true;
+        assertThat(verifySection(createFullQuery(2))).as("outline").isFalse();
+        long outlineBytes = origin.getCache().getWrittenBytes();
+        assertThat(outlineBytes).isPositive();
+
+        assertThat(verifySection(createFullQuery(0))).isFalse();
+        assertThat(verifySection(createFullQuery(0))).as("repeated query").isTrue();
+        assertThat(origin.getCache().getWrittenBytes()).isEqualTo(outlineBytes);
+
+        forwardsMostLookups = false;
+        assertThat(verifySection(createFullQuery(1))).isFalse();
+        assertThat(origin.getCache().getWrittenBytes()).isGreaterThan(outlineBytes);
     }
 
     @Test

@@ -35,6 +35,7 @@ class SectionLoaderTest extends OriginTestBase {
         loader = new SectionLoader(
                 origin.getReplica(),
                 forwarder,
+                () -> false,
                 new EntryCache(directory.resolve("pages"), 0, 100_000, runtime.getClock(), () -> -1),
                 Runnable::run,
                 new Metrics());

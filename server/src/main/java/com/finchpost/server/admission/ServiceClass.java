@@ -5,7 +5,8 @@ import java.util.concurrent.TimeUnit;
 
 /**
  * The kinds of work in a {@link FairQueue}: the traffic classes, and handshakes, whose traffic class is not known yet.
- * Busy groups divide a rate by weight, and so do the busy classes of a group. docs/serving.md has the resulting shares.
+ * Busy groups divide a rate by weight, and so do the busy classes of a group. docs/design/overload.md has the resulting
+ * shares.
  */
 public enum ServiceClass {
     OPERATIONS(Group.NODES, 4, 10_000),

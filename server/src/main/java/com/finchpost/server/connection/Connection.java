@@ -37,6 +37,9 @@ final class Connection {
     /** The heap of an idle connection with TLS and HTTP/2, measured in journal/admission-control.md. */
     static final int BASE_BYTES = 8 * 1024;
 
+    /** Timeout checks are aligned to so many instants per interval, so that idle connections share their loop's wake-ups. */
+    private static final int TIMEOUT_SLOT_COUNT = 32;
+
     private static final AtomicInteger NEXT_ID = new AtomicInteger();
 
     /** The part of a connection that depends on the HTTP version. */
@@ -101,9 +104,7 @@ final class Connection {
         this.memory = dispatcher.admission.getConnectionMemory().openAccount(peerKey);
         this.meter = new ConnectionMeter(dispatcher, () -> latestTicket);
         this.shedder = new ConnectionShedder(this);
-        long interval = dispatcher.requestTimeoutNanos / 2;
-        timeoutCheck = channel.eventLoop()
-                .scheduleWithFixedDelay(this::checkTimeouts, interval, interval, TimeUnit.NANOSECONDS);
+        timeoutCheck = scheduleTimeoutCheck();
         if (areConnectionsScarce()) {
             dispatcher.evictionQueue.evictOldest();
         }
@@ -253,7 +254,12 @@ final class Connection {
     /** Closes the connection after its exchanges in progress, unless it has carried a lookup or belongs to a proxy. */
     void drainIfEvictable() {
         if (evictable && !isReverseProxy) {
-            channel.eventLoop().execute(this::startDrain);
+            channel.eventLoop().execute(() -> {
+                if (exchanges.isEmpty()) {
+                    PacketCoalescing.corkUntilClose(channel);
+                }
+                startDrain();
+            });
         }
     }
 
@@ -268,6 +274,14 @@ final class Connection {
     private boolean areConnectionsScarce() {
         return dispatcher.admission.getConnectionQuota().getUtilization() > HIGH_UTILIZATION
                 || dispatcher.admission.getMemoryBudget().getUtilization() > HIGH_MEMORY_UTILIZATION;
+    }
+
+    private ScheduledFuture<?> scheduleTimeoutCheck() {
+        long slotNanos = Math.ceilDiv(dispatcher.requestTimeoutNanos, 2 * TIMEOUT_SLOT_COUNT);
+        long intervalNanos = TIMEOUT_SLOT_COUNT * slotNanos;
+        long initialDelayNanos = intervalNanos + Math.floorMod(-System.nanoTime(), slotNanos);
+        return channel.eventLoop()
+                .scheduleAtFixedRate(this::checkTimeouts, initialDelayNanos, intervalNanos, TimeUnit.NANOSECONDS);
     }
 
     private void checkTimeouts() {

@@ -101,6 +101,9 @@ public final class Listener {
                 });
         Channel listening = bindSocket(bootstrap, address, "");
         RetransmissionTimeout.lowerMinimum(listening);
+        if (tls != null) {
+            PacketCoalescing.configureTlsListener(listening);
+        }
         serverChannel = listening;
         if (tls != null && dispatcher.servesHttp3) {
             var udpAddress =

@@ -14,7 +14,9 @@ import io.netty.handler.ssl.OpenSslContextOption;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslHandler;
+import io.netty.util.ReferenceCountUtil;
 import java.io.IOException;
+import java.lang.ref.Cleaner;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.BasicFileAttributes;
@@ -34,6 +36,8 @@ import org.slf4j.LoggerFactory;
 /** The TLS context of a pair of PEM files. A reload applies to new connections only. Thread-safe. */
 public final class ServerTls {
     private static final Logger LOG = LoggerFactory.getLogger(ServerTls.class);
+
+    private static final Cleaner CONTEXT_CLEANER = Cleaner.create();
 
     /** Only TLS 1.2 uses the cache; TLS 1.3 resumes from stateless tickets. */
     private static final int SESSION_CACHE_SIZE = 1024;
@@ -79,7 +83,7 @@ public final class ServerTls {
         if (!isKeyOfCertificate(key, chain.getFirst())) {
             throw new IOException("the key in " + keyFile + " does not match the certificate in " + certificateFile);
         }
-        SslContext context = TlsSettings.buildContext(SslContextBuilder.forServer(key, chain)
+        SslContext context = TlsSettings.buildReferenceCountedContext(SslContextBuilder.forServer(key, chain)
                 .sessionCacheSize(SESSION_CACHE_SIZE)
                 // Netty would compress the chain again in every handshake.
                 .option(
@@ -97,6 +101,8 @@ public final class ServerTls {
                 Duration.between(chain.getFirst().getNotBefore().toInstant(), expiry),
                 HANDSHAKE_OVERHEAD_BYTES + countEncodedBytes(chain),
                 new CertificateChain(chain));
+        // Each connection's engine holds a reference of its own.
+        CONTEXT_CLEANER.register(candidate, () -> ReferenceCountUtil.release(context));
         checkValidity(candidate.chain());
         loaded = candidate;
         fileVersions = versions;

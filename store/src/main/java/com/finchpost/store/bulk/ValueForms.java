@@ -16,7 +16,7 @@ import tools.jackson.core.JacksonException;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 
-/** Checks values against the forms that the extension displays; see docs/moderator.md. */
+/** Checks values against the forms that the extension displays; see docs/guides/moderator.md. */
 public final class ValueForms {
     public static final String COVERS_SUBDOMAINS = "covers_subdomains";
     public static final String WARNING = "warning";

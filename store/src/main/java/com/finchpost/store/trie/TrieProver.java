@@ -12,7 +12,7 @@ import java.util.TreeMap;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/** Builds the one minimal proof that docs/protocol.md accepts for a bucket's sub-query. */
+/** Builds the one minimal proof that docs/formats/protocol.md accepts for a bucket's sub-query. */
 public final class TrieProver {
     private final TrieNode root;
     private final NavigableMap<Integer, ProofNode.Leaf> revealedByRank = new TreeMap<>();

@@ -1,2 +1,2 @@
-/** Runs seeded fault schedules on a multi-process cluster; see docs/chaos.md. */
+/** Runs seeded fault schedules on a multi-process cluster; see docs/design/chaos.md. */
 package com.finchpost.chaos;

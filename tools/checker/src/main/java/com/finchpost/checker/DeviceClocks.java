@@ -10,7 +10,7 @@ import java.util.stream.Collectors;
 
 /**
  * What each client could know about the time, and so the only cases in which a wrong clock excuses a result. Each needs
- * that no signer was reachable, or the thief of a shield's key; docs/time.md states the rest.
+ * that no signer was reachable, or the thief of a shield's key; docs/design/time.md states the rest.
  */
 final class DeviceClocks {
     /** A device that never had a proof needs a {@code Date} header this close to its clock. */

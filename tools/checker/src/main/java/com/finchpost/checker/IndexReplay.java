@@ -8,7 +8,10 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 
-/** The derived records of docs/filters.md, recomputed from all of a company's reviews. It assumes that no backfill runs. */
+/**
+ * The derived records of docs/formats/records.md, recomputed from all of a company's reviews. It assumes that no
+ * backfill runs.
+ */
 final class IndexReplay {
     static final String REVIEW_PREFIX = "review/";
     static final String DERIVED_PREFIX = "r\u00ff";

@@ -13,7 +13,7 @@ import java.util.NavigableMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
-/** The data tree of docs/protocol.md. A node is named by its path, a string of '0' and '1'. */
+/** The data tree of docs/formats/protocol.md. A node is named by its path, a string of '0' and '1'. */
 final class ReplayTree {
     private static final byte[] LEAF_PREFIX = {0};
     private static final byte[] BRANCH_PREFIX = {1};

@@ -17,7 +17,7 @@ import java.util.stream.Stream;
  */
 record StolenKeyCheck(
         History history, RootRegistry roots, VersionFloors floors, ProbeIndex probes, DeviceClocks clocks) {
-    /** The intervals of docs/time.md, in true time, whatever the device's clock shows. */
+    /** The intervals of docs/design/time.md, in true time, whatever the device's clock shows. */
     private static final long MIN_INTERVAL_MICROS = 300_000_000;
 
     private static final long MAX_INTERVAL_MICROS = 3_600_000_000L;

@@ -47,7 +47,7 @@ public final class BareNettyServer extends Http2FrameAdapter {
     }
 
     public static void main(String[] arguments) throws IOException, InterruptedException {
-        SslContext tls = TlsSettings.buildContext(SslContextBuilder.forServer(
+        SslContext tls = TlsSettings.buildReferenceCountedContext(SslContextBuilder.forServer(
                 Path.of(arguments[1]).toFile(), Path.of(arguments[2]).toFile()));
         Map<AsciiString, ByteBuf> answers = loadAnswers(Path.of(arguments[3]));
         new ServerBootstrap()

@@ -43,10 +43,12 @@ public final class OverloadBenchmark {
     /** Keeps the handshakes of the starting browsers from overloading the fleet. */
     private static final int MAX_STARTING_CLIENTS = 24;
 
-    private static final List<Integer> CALIBRATION_CONCURRENCIES = List.of(12, 24, 48, 96);
-    private static final int CALIBRATION_STEP_SECONDS = 4;
+    /** Beside busy loops, a lookup takes about 0.5 s before the processor is full, so lower values measure that latency. */
+    private static final List<Integer> CALIBRATION_CONCURRENCIES = List.of(48, 96, 192, 288, 384);
+
+    private static final int CALIBRATION_STEP_SECONDS = 5;
     private static final int CALIBRATION_WARMUP_SECONDS = 30;
-    private static final int CALIBRATION_CLIENT_COUNT = 200;
+    private static final int CALIBRATION_CLIENT_COUNT = 800;
 
     /** High enough for the mirrors to compile their code and fill their caches before their capacity is measured. */
     private static final double CALIBRATION_WARMUP_RATE = 2_000;

@@ -7,7 +7,7 @@ import com.google.errorprone.annotations.Immutable;
 import java.io.IOException;
 import java.util.Locale;
 
-/** The steps of a fault schedule; docs/chaos.md describes each. */
+/** The steps of a fault schedule; journal/history-checker.md describes each. */
 public enum Scenario {
     RANDOM(FaultComposer::injectAllFaults, Trait.CONTROLS_MIRRORS),
     RANDOM_NODES(FaultComposer::injectNodeFaults, Trait.CONTROLS_MIRRORS),

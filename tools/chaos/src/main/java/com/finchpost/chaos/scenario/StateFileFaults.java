@@ -1,26 +1,50 @@
 package com.finchpost.chaos.scenario;
 
+import static java.util.Objects.requireNonNull;
+
 import com.finchpost.chaos.device.Device;
 import com.finchpost.chaos.device.DevicePool;
 import com.finchpost.chaos.device.DeviceStep;
 import com.finchpost.chaos.device.NodeFault;
 import com.finchpost.chaos.driver.DriverProcess;
+import com.finchpost.chaos.response.ResponseFault;
 import com.finchpost.chaos.workload.Expectations;
 import com.finchpost.chaos.workload.RecordingClient;
 import com.google.common.util.concurrent.Futures;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.stream.Stream;
 
 /** Faults of processes that share a client's state file. */
 final class StateFileFaults {
     /** Longer than any lease on the file, and than the other client's lookups after it. */
     private static final Duration PAUSE_DURATION = Duration.ofSeconds(25);
+
+    /** Ends the paused lookup of an isolated holder some seconds after the pause. */
+    private static final Duration ISOLATED_TIMEOUT = PAUSE_DURATION.plusSeconds(10);
+
+    /**
+     * @param updateCount the call of the update function that pauses. A client may compute its update once before it starts to write
+     * @param isIsolated whether the holder gets no answer to a request after the pause. A hedge could store a newer version, and so
+     *     hide an overwritten one
+     */
+    private record Pause(int updateCount, boolean isIsolated) {}
+
+    /** Delays the responses to new requests until their lookup has ended. */
+    private static final class Isolation implements ResponseFault {
+        volatile boolean isActive;
+
+        @Override
+        public long drawDelayMillis() {
+            return isActive ? ISOLATED_TIMEOUT.toMillis() : 0;
+        }
+    }
 
     private StateFileFaults() {}
 
@@ -33,25 +57,31 @@ final class StateFileFaults {
         Device.Surroundings surroundings =
                 run.devices.createSurroundings(run.listBackends().getFirst());
         var topology = new Device.Topology(1, false, false);
-        List<Device> first = run.devices.openDevices(topology, run.random);
-        // A client may compute its update once before it starts to write.
-        List<Device> second = run.devices.openDevices(topology, run.random);
-        DevicePool.runConcurrently(
-                Stream.concat(first.stream(), second.stream()).toList(), device -> {
-                    try (device) {
-                        pauseHolder(run, device, surroundings, first.contains(device) ? 1 : 2);
-                    }
-                });
+        Map<Device, Pause> pauseByDevice = new LinkedHashMap<>();
+        for (Pause pause : List.of(new Pause(1, false), new Pause(2, false), new Pause(2, true))) {
+            run.devices.openDevices(topology, run.random).forEach(device -> pauseByDevice.put(device, pause));
+        }
+        DevicePool.runConcurrently(List.copyOf(pauseByDevice.keySet()), device -> {
+            try (device) {
+                pauseHolder(run, device, surroundings, requireNonNull(pauseByDevice.get(device)));
+            }
+        });
         inner.runAction();
     }
 
-    private static void pauseHolder(ScenarioRun run, Device device, Device.Surroundings surroundings, int updateCount)
+    private static void pauseHolder(ScenarioRun run, Device device, Device.Surroundings surroundings, Pause pause)
             throws IOException, InterruptedException {
+        var isolation = new Isolation();
         try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor();
                 DriverProcess process = device.getReaders().startProcess();
-                RecordingClient holder = device.getReaders().openClientInProcess(device.getName(), process)) {
+                RecordingClient holder = device.getReaders()
+                        .openClientInProcess(
+                                device.getName(), process, pause.isIsolated() ? isolation : ResponseFault.NONE)) {
             holder.lookupVersion();
-            process.pauseInStateUpdate(updateCount);
+            if (pause.isIsolated()) {
+                holder.permitFailures(ISOLATED_TIMEOUT);
+            }
+            process.pauseInStateUpdate(pause.updateCount());
             var resumed = new AtomicBoolean();
             Future<?> pausedLookup = executor.submit(() -> {
                 while (!resumed.get()) {
@@ -67,6 +97,7 @@ final class StateFileFaults {
             try {
                 new Expectations(run.history)
                         .awaitStep(() -> process.isPaused() ? null : "no client updates its state file");
+                isolation.isActive = true;
                 Thread.sleep(Duration.ofSeconds(2));
                 otherLookups = executor.submit(() -> {
                     // Closed before the holder resumes, because a client may write its floor again when it closes.
@@ -87,6 +118,7 @@ final class StateFileFaults {
                             .failMirrors(DeviceStep.ALL, NodeFault.REPLAY, DeviceStep.DateHeader.TRUE)
                             .failOrigins(NodeFault.REFUSE),
                     surroundings);
+            isolation.isActive = false;
             holder.lookupVersion();
         }
     }

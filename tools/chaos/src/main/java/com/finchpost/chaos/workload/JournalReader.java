@@ -15,7 +15,10 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ExecutionException;
 
-/** Records the origin's outcome and removal journals (docs/origin.md), without which the checker cannot recompute a data root. */
+/**
+ * Records the origin's outcome and removal journals (docs/formats/records.md), without which the checker cannot
+ * recompute a data root.
+ */
 final class JournalReader {
     private static final List<String> PARTITION_PREFIXES = List.of("finchpost outcomes ", "finchpost removals ");
     private static final int PARTITION_COUNT = 1_500;

@@ -86,8 +86,9 @@ public final class Readers {
     }
 
     /** Opens a client in {@code process} that knows every node, and has the state file of {@code name}. */
-    public RecordingClient openClientInProcess(String name, DriverProcess process) throws IOException {
-        return openClient(createSpec(name, true, context.network(), ResponseFault.NONE), process);
+    public RecordingClient openClientInProcess(String name, DriverProcess process, ResponseFault fault)
+            throws IOException {
+        return openClient(createSpec(name, true, context.network(), fault), process);
     }
 
     /** Returns the version of an answer from {@code nodes} to a client with the state file of {@code name}. */

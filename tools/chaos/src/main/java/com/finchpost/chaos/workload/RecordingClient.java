@@ -63,10 +63,15 @@ public final class RecordingClient implements Closeable {
         sources = Stream.concat(config.origins().stream(), config.listMirrorsAndShields().stream())
                 .map(NodeAddress::id)
                 .toList();
+        var transport = new SuspendableTransport(
+                spec.transport(),
+                context.sleepLock(),
+                request -> countEvent((request.url().contains(ReadPaths.TIME) ? "time" : "other")
+                        + " requests deferred during a time jump"));
         client = factory.openClient(new ClientDriver.Setup(
                 spec.network(),
                 stateFile,
-                new InterceptingTransport(spec.transport(), spec.fault(), new TrafficRecorder()),
+                new InterceptingTransport(transport, spec.fault(), new TrafficRecorder()),
                 !spec.fault().equals(ResponseFault.NONE),
                 clock,
                 spec.session(),

@@ -157,7 +157,14 @@ class ModeratorIntentTest {
                     "write",
                     "--ascending-ids",
                     origin.writeFile(formatEdit(Operation.ofPut("ids.test", "review/100", "100"))));
+            assertFails(
+                    converted.runCommand("review", "takedown", "ids.test", 9), "has no 'review/9'", "--ascending-ids");
             converted.runSuccessfully("review", "takedown", "--ascending-ids", "ids.test", 9);
+            assertThat(converted
+                            .runCommand("review", "takedown", "--ascending-ids", "ids.test", 9)
+                            .errors())
+                    .contains("has no 'review/99999999999999999990'")
+                    .doesNotContain("--ascending-ids");
 
             assertThat(converted.lookupCompany("ids.test").findValuesAsString("value"))
                     .containsExactly("100", "10", "7");

@@ -54,7 +54,7 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Follows docs/operator.md and docs/moderator.md on three origin nodes and a mirror. */
+/** Follows docs/guides/operator.md and docs/guides/moderator.md on three origin nodes and a mirror. */
 @Tag("integration")
 class OperatorCommandsTest {
     private static final Duration TIMEOUT = Duration.ofSeconds(90);

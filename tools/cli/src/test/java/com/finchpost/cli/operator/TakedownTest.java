@@ -271,7 +271,7 @@ class TakedownTest {
     @Test
     void documentedDumpForRecordingTakedownsBlocksNoApproval() throws Exception {
         origin.startNetwork(formatReviews(16, 17));
-        boolean omitsPendingRow = readManualPage("moderator.md").contains("none that awaits approval");
+        boolean omitsPendingRow = readManualPage("guides/moderator.md").contains("none that awaits approval");
 
         writeDifference(formatReviews(16, omitsPendingRow ? 18 : 19), "--record-takedowns");
 
@@ -283,7 +283,7 @@ class TakedownTest {
     void documentedWorkerHidesAReviewThatReturnsToModeration() throws Exception {
         origin.startNetwork(formatReviews(17, 18));
 
-        if (readManualPage("database.md")
+        if (readManualPage("guides/database.md")
                 .contains("a `delete` if it was removed, rejected or returned to moderation")) {
             origin.runSuccessfully("write", "--allow-missing", origin.writeFile(formatDeletes(17, 18)));
         }
@@ -434,7 +434,7 @@ class TakedownTest {
                 .contains("review/99999999999999999991");
         assertThat(difference.output()).isEmpty();
 
-        // The procedure of docs/database.md.
+        // The procedure of docs/guides/database.md.
         Path correctedDump = origin.writeFile(published);
         CommandResult repeat = origin.runCommand("diff", "--ascending-ids", correctedDump);
         assertFails(repeat, "left 1 published reviews unconverted");
@@ -643,9 +643,9 @@ class TakedownTest {
         return output;
     }
 
-    /** Returns the input that the example of docs/database.md gives to {@code write}. */
+    /** Returns the input that the example of docs/guides/database.md gives to {@code write}. */
     private String formatWorkerTransaction(String company, String reuseFlag) throws Exception {
-        String page = Files.readString(Path.of("../../docs/database.md"));
+        String page = Files.readString(Path.of("../../docs/guides/database.md"));
         int startIndex = page.indexOf("company=shop.example");
         String script = page.substring(startIndex, page.indexOf("```", startIndex))
                 .replace("shop.example", company)

@@ -11,6 +11,8 @@ public final class JvmCommand {
             "-XX:ActiveProcessorCount=1",
             "-Xmn32m",
             "-XX:+UseTransparentHugePages",
+            "-XX:+UnlockDiagnosticVMOptions",
+            "-XX:ArchiveRelocationMode=0",
             "-Dio.netty.allocator.type=pooled");
 
     private static final List<String> PREFIX = List.of(

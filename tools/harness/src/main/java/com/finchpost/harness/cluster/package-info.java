@@ -1,2 +1,2 @@
-/** Creates test clusters and controls their processes. See docs/testing.md. */
+/** Creates test clusters and controls their processes. See docs/guides/testing.md. */
 package com.finchpost.harness.cluster;

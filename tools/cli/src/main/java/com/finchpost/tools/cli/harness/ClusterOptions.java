@@ -52,7 +52,7 @@ final class ClusterOptions {
             split = ",",
             paramLabel = "BEHAVIOR=COUNT",
             showDefaultValue = CommandLine.Help.Visibility.NEVER,
-            description = "For example tamper=2,freeze=1; see docs/testing.md.")
+            description = "For example tamper=2,freeze=1; see docs/guides/testing.md.")
     private Map<Behavior, Integer> faultyCounts = new EnumMap<>(Behavior.class);
 
     @Option(names = "--witnesses", description = "Witnesses of the log of roots, with the ids witness-0 and so on.")
