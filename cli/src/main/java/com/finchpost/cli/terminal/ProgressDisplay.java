@@ -1,6 +1,7 @@
 package com.finchpost.cli.terminal;
 
 import com.finchpost.store.bulk.ImportProgress;
+import me.tongfei.progressbar.ConsoleProgressBarConsumer;
 import me.tongfei.progressbar.ProgressBar;
 import me.tongfei.progressbar.ProgressBarBuilder;
 import me.tongfei.progressbar.ProgressBarStyle;
@@ -23,6 +24,9 @@ public final class ProgressDisplay implements AutoCloseable {
             close();
             bar = new ProgressBarBuilder()
                     .setTaskName(phase)
+                    // The default consumer probes the shared terminal without the lock under which another bar closes
+                    // it.
+                    .setConsumer(new ConsoleProgressBarConsumer(System.err))
                     .setStyle(ProgressBarStyle.ASCII)
                     .setInitialMax(total > 0 ? total : -1)
                     .build();
