@@ -10,7 +10,7 @@ import com.finchpost.protocol.directory.DirectoryEntry;
 import com.finchpost.protocol.tree.TreeLayout;
 import com.finchpost.protocol.version.VersionHeader;
 import com.finchpost.replica.ForkDetector;
-import com.finchpost.server.Handler;
+import com.finchpost.server.FairWorkQueue;
 import com.finchpost.server.HttpServer;
 import com.finchpost.server.Metrics;
 import com.finchpost.server.TrafficClass;
@@ -20,7 +20,6 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
-import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -52,13 +51,14 @@ final class OriginMonitor {
         this.wallClock = wallClock;
     }
 
-    void register(HttpServer server, Executor executor) {
+    void register(HttpServer server) {
         trafficCapExhausted = server.getMonthlyTraffic()::isExhausted;
         server.getRouter()
                 .get(
                         OriginStatus.PATH,
                         TrafficClass.OPERATIONS,
-                        Handler.ofBlocking(executor, _ -> JsonBodies.createResponse(getStatus())));
+                        FairWorkQueue.createWithThread("status")
+                                .createHandler(_ -> JsonBodies.createResponse(getStatus())));
         server.setReadinessCheck(() -> Optional.ofNullable(getStatus().problem()));
         Metrics metrics = server.getMetrics();
         metrics.registerGauge(

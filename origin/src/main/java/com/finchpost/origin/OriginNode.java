@@ -299,7 +299,7 @@ public final class OriginNode implements AutoCloseable {
                 cache.getEntries(),
                 batchRoot -> CompletableFuture.completedFuture(
                         publisher.requireTimeSigner().signTime(time.requireUpperBoundMillis(), batchRoot)));
-        monitor.register(server, runtime.getExecutor());
+        monitor.register(server);
         monitor.registerShardGauges(server.getMetrics(), config.settings().maxShardBytes());
         tasks.startTask(
                 "region-gauges", REGION_DISCOVERY_INTERVAL, () -> monitor.registerRegionGauges(server.getMetrics()));

@@ -112,6 +112,22 @@ class DirectoryTest {
     }
 
     @Test
+    void statementWithARepeatedSignatureIsRefused() throws Exception {
+        try (OriginCluster cluster = OriginCluster.start(directory, 1)) {
+            MirrorStatement statement = createStatement(mirrorKey, "mirror", "http://127.0.0.1:7443", "europe", 1);
+            String note = EnrolmentRequest.sign(statement, OriginCluster.NETWORK_ID, mirrorKey, null)
+                    .statement();
+            var request =
+                    new EnrolmentRequest(note + note.substring(note.indexOf("\n\n") + 2), createInvitation(cluster, 1));
+
+            HttpResponse response = cluster.sendPost(NODE, EnrolmentRequest.PATH, "unused", request.encode());
+
+            assertThat(response.status()).isEqualTo(400);
+            assertThat(response.getBodyText()).contains("statement has 2 signatures");
+        }
+    }
+
+    @Test
     void auditRaisesTheForkAlertOnlyForValidEvidence() throws Exception {
         try (OriginCluster cluster = OriginCluster.start(directory, 1);
                 HttpServer mirror = startMirror(cluster)) {

@@ -1,5 +1,6 @@
 package com.finchpost.server;
 
+import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 
@@ -26,18 +27,24 @@ public interface Handler {
         return request -> handler.handle(request).toFuture();
     }
 
-    /** Runs {@code handler} on {@code executor}, normally {@link NodeRuntime#getExecutor}. */
+    /**
+     * Runs {@code handler} on {@code executor}, normally {@link NodeRuntime#getExecutor}. Work that needs no credential
+     * belongs on a {@link FairWorkQueue}.
+     */
     static Handler ofBlocking(Executor executor, Synchronous handler) {
-        return request -> {
-            CompletableFuture<Response> response = new CompletableFuture<>();
-            executor.execute(() -> {
-                try {
-                    response.complete(handler.handle(request));
-                } catch (Throwable e) {
-                    response.completeExceptionally(e);
-                }
-            });
-            return response;
-        };
+        return request -> callAsync(executor, () -> handler.handle(request));
+    }
+
+    /** Runs a blocking stage of a handler on {@code executor}. */
+    static <T> CompletableFuture<T> callAsync(Executor executor, Callable<T> stage) {
+        CompletableFuture<T> result = new CompletableFuture<>();
+        executor.execute(() -> {
+            try {
+                result.complete(stage.call());
+            } catch (Throwable e) {
+                result.completeExceptionally(e);
+            }
+        });
+        return result;
     }
 }

@@ -106,13 +106,12 @@ public final class HttpServer implements AutoCloseable {
         router.get(
                 "/readyz",
                 TrafficClass.OPERATIONS,
-                Handler.ofBlocking(runtime.getExecutor(), request -> checkReadiness()));
+                FairWorkQueue.createWithThread("readiness").createHandler(request -> checkReadiness()));
         router.get(
                 "/metrics",
                 TrafficClass.OPERATIONS,
-                Handler.ofBlocking(
-                        runtime.getExecutor(),
-                        request -> Response.of(
+                FairWorkQueue.createWithThread("metrics")
+                        .createHandler(request -> Response.of(
                                 200,
                                 "text/plain; version=0.0.4; charset=utf-8",
                                 metrics.renderText().getBytes(UTF_8))));

@@ -13,6 +13,7 @@ import com.finchpost.protocol.rootlog.WitnessKey;
 import com.finchpost.protocol.rootlog.WitnessRequest;
 import com.finchpost.protocol.trust.TrustChain;
 import com.finchpost.protocol.trust.TrustRoot;
+import com.finchpost.server.FairWorkQueue;
 import com.finchpost.server.Handler;
 import com.finchpost.server.HttpException;
 import com.finchpost.server.HttpServer;
@@ -34,6 +35,8 @@ import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.time.InstantSource;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -51,6 +54,7 @@ public final class WitnessNode implements AutoCloseable {
     private final Closer resources;
     private final HttpServer server;
     private final HttpTransport transport;
+    private final FairWorkQueue queue = FairWorkQueue.createWithThread("witness");
     private final WitnessState state;
     private final WitnessKey key;
     private final List<NodeAddress> trustSources;
@@ -100,11 +104,8 @@ public final class WitnessNode implements AutoCloseable {
                         WitnessRequest.PATH,
                         TrafficClass.WRITE,
                         WitnessRequest.MAX_BYTES,
-                        Handler.ofBlocking(runtime.getExecutor(), this::addCheckpoint))
-                .get(
-                        "/{log}/checkpoint",
-                        TrafficClass.CLIENT,
-                        Handler.ofBlocking(runtime.getExecutor(), this::serveCheckpoint));
+                        request -> handleSubmission(request, runtime.getExecutor()))
+                .get("/{log}/checkpoint", TrafficClass.CLIENT, queue.createHandler(this::serveCheckpoint));
         server.getMetrics()
                 .registerGauge(
                         "finchpost_witness_last_cosignature_timestamp_seconds",
@@ -153,20 +154,31 @@ public final class WitnessNode implements AutoCloseable {
         return SigningKey.parsePrivate(Files.readString(directory.resolve(KEY_FILE)));
     }
 
-    private Response addCheckpoint(Request request) throws IOException, InterruptedException {
+    private CompletableFuture<Response> handleSubmission(Request request, Executor executor) {
+        return queue.submitTask(request, () -> decodeSubmission(request))
+                .thenCompose(decoded -> Handler.callAsync(executor, () -> {
+                    if (decoded.checkpoint().keyEpoch()
+                            > state.getNewestTrustRoot().getKeyEpoch()) {
+                        fetchTrustChain();
+                    }
+                    return decoded;
+                }))
+                .thenCompose(decoded -> queue.submitTask(request, () -> addCheckpoint(decoded)));
+    }
+
+    private WitnessRequest decodeSubmission(Request request) {
         if (WitnessRequest.namesOtherLog(
                 request.body(), state.getNewestTrustRoot().policy().networkId())) {
             throw new HttpException(404, "this witness serves only the logs of one Finchpost network");
         }
-        WitnessRequest decoded;
         try {
-            decoded = WitnessRequest.decode(request.body());
+            return WitnessRequest.decode(request.body());
         } catch (VerificationException e) {
             throw new HttpException(400, e.getMessage());
         }
-        if (decoded.checkpoint().keyEpoch() > state.getNewestTrustRoot().getKeyEpoch()) {
-            fetchTrustChain();
-        }
+    }
+
+    private Response addCheckpoint(WitnessRequest decoded) throws IOException {
         long nowSeconds = clock.instant().getEpochSecond();
         Response response = state.addCheckpoint(decoded, nowSeconds);
         if (response.getStatus() == 200) {

@@ -16,6 +16,7 @@ import com.finchpost.protocol.note.VerifierKey;
 import com.finchpost.replica.PublishedVersion;
 import com.finchpost.replica.Replica;
 import com.finchpost.replica.lookup.LookupMetrics;
+import com.finchpost.server.FairWorkQueue;
 import com.finchpost.server.Handler;
 import com.finchpost.server.HttpServer;
 import com.finchpost.server.Metrics;
@@ -74,14 +75,13 @@ public final class StatusService {
     }
 
     public void registerRoutes() {
+        FairWorkQueue queue = FairWorkQueue.createWithThread("status");
         server.getRouter()
                 .get(
                         MirrorStatus.PATH,
                         TrafficClass.OPERATIONS,
-                        Handler.ofBlocking(
-                                runtime.getExecutor(), _ -> Response.ofJson(200, Json.encode(buildStatus()))));
-        server.getRouter()
-                .get("/", TrafficClass.OPERATIONS, Handler.ofBlocking(runtime.getExecutor(), _ -> buildPage()));
+                        queue.createHandler(_ -> Response.ofJson(200, Json.encode(buildStatus()))));
+        server.getRouter().get("/", TrafficClass.OPERATIONS, queue.createHandler(_ -> buildPage()));
         server.getRouter().post(ReadPaths.AUDIT_NOTICE, TrafficClass.OPERATIONS, 0, Handler.ofImmediate(_ -> {
             auditCount.increment();
             return Response.ofNoContent();

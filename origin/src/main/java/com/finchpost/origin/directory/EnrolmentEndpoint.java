@@ -18,6 +18,7 @@ import com.finchpost.protocol.directory.DirectoryEntry;
 import com.finchpost.protocol.oblivious.GatewayKey;
 import com.finchpost.replica.enrolment.EnrolmentRequest;
 import com.finchpost.replica.enrolment.MirrorStatement;
+import com.finchpost.server.FairWorkQueue;
 import com.finchpost.server.Handler;
 import com.finchpost.server.HttpException;
 import com.finchpost.server.Request;
@@ -47,6 +48,12 @@ public final class EnrolmentEndpoint {
     private final Cache<String, Boolean> recentlyUpdatedKeys =
             Caffeine.newBuilder().expireAfterWrite(MIN_UPDATE_INTERVAL).build();
 
+    private final FairWorkQueue verificationQueue = FairWorkQueue.createWithThread("enrolment");
+
+    /** Anyone can sign a statement with a new key, so this proves no authorization. */
+    private record VerifiedRequest(
+            MirrorStatement statement, @Nullable String invitationHash) {}
+
     public EnrolmentEndpoint(ReplicatedState state, OriginConfig config, ClusterTime time) {
         this.state = state;
         this.time = time;
@@ -60,22 +67,31 @@ public final class EnrolmentEndpoint {
                 EnrolmentRequest.PATH,
                 TrafficClass.SYNC,
                 EnrolmentRequest.MAX_BODY_BYTES,
-                Handler.ofBlocking(executor, this::handleEnrolment));
+                request -> verificationQueue
+                        .submitTask(request, () -> verifyRequest(request))
+                        .thenCompose(verified -> Handler.callAsync(executor, () -> handleEnrolment(verified))));
     }
 
-    private Response handleEnrolment(Request request) throws InterruptedException {
+    private VerifiedRequest verifyRequest(Request request) {
         EnrolmentRequest body = JsonBodies.decodeRequest(request, EnrolmentRequest.class);
-        MirrorStatement statement;
         try {
-            statement = body.verifyStatement(networkId);
+            MirrorStatement statement = body.verifyStatement(networkId);
             if (statement.gatewayKey() != null) {
                 var _ = GatewayKey.parse(statement.gatewayKey());
             }
+            return new VerifiedRequest(
+                    statement, body.invitationSecret() == null ? null : Tokens.hashToken(body.invitationSecret()));
         } catch (VerificationException e) {
             throw new HttpException(400, e.getMessage());
         }
+    }
+
+    private Response handleEnrolment(VerifiedRequest request) throws InterruptedException {
+        MirrorStatement statement = request.statement();
+        String invitationHash = request.invitationHash();
+        // Reading the cluster time takes a lock that signing needs, so the credential is first checked without expiry.
+        var _ = authorizeMirror(statement, invitationHash, Long.MIN_VALUE);
         long nowMillis = time.requireMillis();
-        String invitationHash = body.invitationSecret() == null ? null : Tokens.hashToken(body.invitationSecret());
         String operator = authorizeMirror(statement, invitationHash, nowMillis);
         ControlState control = state.requireControl();
         checkUrl(() -> AdvertisedUrl.checkSyntax(statement.url()));

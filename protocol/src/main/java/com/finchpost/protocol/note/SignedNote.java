@@ -139,10 +139,12 @@ public final class SignedNote {
     /** Requires valid signatures by {@code threshold} distinct {@code keys}, and no invalid signature by any of them. */
     public void verifySignatures(List<VerifierKey> keys, int threshold) throws VerificationException {
         byte[] message = text.getBytes(UTF_8);
+        // Anyone can repeat a valid line.
+        List<Signature> distinctSignatures = signatures.stream().distinct().toList();
         Set<Bytes> signers = new HashSet<>();
         for (VerifierKey key : keys) {
             int keyId = key.computeKeyId();
-            for (Signature signature : signatures) {
+            for (Signature signature : distinctSignatures) {
                 if (signature.keyId() == keyId && signature.keyName().equals(key.name())) {
                     if (!key.verifySignature(message, signature.value().array())) {
                         throw new VerificationException(

@@ -36,6 +36,10 @@ public record EnrolmentRequest(String statement, @Nullable String invitationSecr
     /** Returns the statement, if it is for {@code networkId} and signed by the key that it names. */
     public MirrorStatement verifyStatement(String networkId) throws VerificationException {
         SignedNote note = SignedNote.decode(statement.getBytes(UTF_8));
+        if (note.getSignatureCount() != 1) {
+            throw VerificationException.malformed(
+                    "statement has " + note.getSignatureCount() + " signatures; expected 1");
+        }
         List<String> lines = note.readLines(TYPE_LINE, 3, 3);
         if (!lines.get(1).equals(networkId)) {
             throw new VerificationException(

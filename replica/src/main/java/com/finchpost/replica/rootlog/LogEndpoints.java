@@ -8,6 +8,7 @@ import com.finchpost.protocol.rootlog.LogQuery;
 import com.finchpost.protocol.rootlog.PublishedCheckpoint;
 import com.finchpost.protocol.rootlog.Tile;
 import com.finchpost.replica.BinaryParameters;
+import com.finchpost.server.FairWorkQueue;
 import com.finchpost.server.Handler;
 import com.finchpost.server.HttpException;
 import com.finchpost.server.HttpServer;
@@ -16,7 +17,6 @@ import com.finchpost.server.Request;
 import com.finchpost.server.Response;
 import com.finchpost.server.TrafficClass;
 import com.google.common.primitives.Longs;
-import com.google.common.util.concurrent.MoreExecutors;
 import java.util.NoSuchElementException;
 import java.util.Optional;
 import java.util.concurrent.Executor;
@@ -49,24 +49,24 @@ public final class LogEndpoints {
 
     public void registerRoutes(HttpServer server, Executor diskExecutor) {
         // One request of each class at a time, so that lookups find a free disk thread.
-        Executor clientExecutor = MoreExecutors.newSequentialExecutor(diskExecutor);
-        Executor bulkExecutor = MoreExecutors.newSequentialExecutor(diskExecutor);
+        var clientQueue = new FairWorkQueue(diskExecutor);
+        var bulkQueue = new FairWorkQueue(diskExecutor);
         server.getRouter()
                 .get(
                         "/log/checkpoint",
                         TrafficClass.CLIENT,
-                        createHandler(clientExecutor, _ -> serveCheckpoint(store.findNewestKeyEpoch())))
+                        createHandler(clientQueue, _ -> serveCheckpoint(store.findNewestKeyEpoch())))
                 .get(
                         "/log/{epoch}/checkpoint",
                         TrafficClass.CLIENT,
-                        createHandler(clientExecutor, request -> serveCheckpoint(parseKeyEpoch(request))))
-                .get("/log/{epoch}/tile/{path+}", TrafficClass.REPAIR, createHandler(bulkExecutor, this::serveTile))
-                .get(LogQuery.PATH, TrafficClass.CLIENT, createHandler(clientExecutor, this::serveProof))
-                .get(ENTRIES_PATH, TrafficClass.REFRESH, createHandler(bulkExecutor, this::serveEntries));
+                        createHandler(clientQueue, request -> serveCheckpoint(parseKeyEpoch(request))))
+                .get("/log/{epoch}/tile/{path+}", TrafficClass.REPAIR, createHandler(bulkQueue, this::serveTile))
+                .get(LogQuery.PATH, TrafficClass.CLIENT, createHandler(clientQueue, this::serveProof))
+                .get(ENTRIES_PATH, TrafficClass.REFRESH, createHandler(bulkQueue, this::serveEntries));
     }
 
-    private static Handler createHandler(Executor executor, Function<Request, Response> handler) {
-        return Handler.ofBlocking(executor, request -> {
+    private static Handler createHandler(FairWorkQueue queue, Function<Request, Response> handler) {
+        return queue.createHandler(request -> {
             try {
                 return handler.apply(request);
             } catch (NoSuchElementException e) {
