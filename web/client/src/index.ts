@@ -62,3 +62,4 @@ export type { ExternalClockReader, ExternalClockReading } from './time/proof-sto
 export type { BootClock, BootTime } from './time/stored-reading.js';
 export { computeSlewedUpperBound } from './time/time-sample.js';
 export type { TimeSource } from './time/time-state.js';
+export { MAX_RATING, toNumber, toRating, unwrapValue } from './value-forms.js';

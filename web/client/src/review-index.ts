@@ -2,8 +2,8 @@
 import { ByteReader, concatBytes, decodeUtf8, utf8ToBytes } from './protocol/bytes.js';
 import type { RangeResult } from './protocol/proof-verifier.js';
 import type { Range } from './protocol/query.js';
+import { MAX_RATING } from './value-forms.js';
 
-export const MAX_RATING = 5;
 /** A company needs no index unless its reviews fill a range with this limit. */
 export const SCAN_LIMIT = 20;
 

@@ -7,9 +7,11 @@ const MAX_RULE_LENGTH = 200;
 /** Printable ASCII without `#`, `\` and braces. */
 const RULE_PATTERN = /^\/[!"$-[\]-z|~]*\{seller\}[!"$-[\]-z|~]*$/;
 
-/** The non-empty segments and query values of a URL, each as a result of `decodeComponent`. */
+/** The non-empty segments and query values of a URL. */
 interface UrlPath {
+  /** Still encoded, because only a literal semicolon starts a path parameter. */
   readonly segments: readonly string[];
+  /** Results of `decodeComponent`. */
   readonly valuesByParameter: ReadonlyMap<string, ReadonlySet<string>>;
 }
 
@@ -51,7 +53,7 @@ function parsePath(path: string): UrlPath {
     const values = valuesByParameter.get(name) ?? new Set();
     valuesByParameter.set(name, values.add(decodeComponent(value)));
   }
-  const segments = pathname.split(/[/\\]/).filter(Boolean).map(decodeComponent);
+  const segments = pathname.split(/[/\\]/).filter(Boolean);
   return { segments, valuesByParameter };
 }
 
@@ -62,8 +64,13 @@ function splitOnce(text: string, separator: string): [string, string] {
 
 /** Returns the empty string unless `url` matches. */
 function matchRule(rule: UrlPath, url: UrlPath): string {
+  const segments = url.segments.values();
   const captures = [
-    ...rule.segments.map((expected, index) => matchPart(expected, url.segments[index])),
+    ...rule.segments
+      .map(decodeComponent)
+      .map((expected) =>
+        matchPart(expected, readSegment(segments, expected.split(';').length - 1)),
+      ),
     ...[...rule.valuesByParameter].flatMap(([name, expectedValues]) => {
       // A marketplace may use any of a repeated parameter's values, so together they name no existing seller.
       const actual = [...(url.valuesByParameter.get(name) ?? [])].join(',');
@@ -71,6 +78,21 @@ function matchRule(rule: UrlPath, url: UrlPath): string {
     }),
   ];
   return captures.includes(undefined) ? '' : captures.join('');
+}
+
+/**
+ * Returns the next non-empty decoded segment. Path parameters after the first `parameterCount`, such
+ * as `;jsessionid=1`, do not select a page, and are removed.
+ */
+function readSegment(
+  segments: Iterator<string, undefined>,
+  parameterCount: number,
+): string | undefined {
+  for (let next = segments.next(); !next.done; next = segments.next()) {
+    const segment = next.value.split(';', 1 + parameterCount).join(';');
+    if (segment) return decodeComponent(segment);
+  }
+  return undefined;
 }
 
 /** Returns the text at the placeholder, if `expected` has one, or undefined for a mismatch. */

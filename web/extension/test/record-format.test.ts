@@ -64,6 +64,15 @@ it('a date that is a Unix timestamp is shown as its day', () => {
   assert.deepEqual(['20261130', 20261130, 1e18].map(readDate), ['20261130', undefined, undefined]);
 });
 
+it('a text that is not a string is shown as JSON', () => {
+  const readText = (text: unknown) => parseReview(JSON.stringify({ rating: 1, text })).text;
+  assert.deepEqual([['Late', 'Broken'], 404, null].map(readText), [
+    '["Late","Broken"]',
+    '404',
+    undefined,
+  ]);
+});
+
 it('a member of the wrong type is left out', () => {
   assert.deepEqual(parseScore('{"name": [], "rating": 0, "review_count": -1}'), {
     name: undefined,

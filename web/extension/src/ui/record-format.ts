@@ -2,6 +2,9 @@
  * Reads record values for display. A member may also have a form that database exports produce, if
  * its meaning is unambiguous. A value of any other form is shown as plain text.
  */
+import { toNumber, toRating, unwrapValue } from '@finchpost/client';
+
+export { MAX_RATING } from '@finchpost/client';
 
 export interface Score {
   readonly name?: string;
@@ -23,11 +26,6 @@ export interface Review {
   readonly reply?: string;
 }
 
-export const MAX_RATING = 5;
-const DECIMAL_PATTERN = /^\s*\d+(\.\d+)?\s*$/;
-/** The sole member of an object that only states a value's type: MongoDB's, DynamoDB's, Firestore's and Avro's. */
-const WRAPPER_NAME_PATTERN =
-  /^(\$number(Int|Long|Double|Decimal)|\$date|N|S|BOOL|(integer|double|string|boolean|timestamp)Value|int|long|float|double|string|boolean)$/;
 /** March 1973 in milliseconds and the year 5138 in seconds, so the unit of a timestamp is unambiguous. */
 const MIN_TIMESTAMP_MS = 1e11;
 /** September 2001. A smaller number may be a year or a date such as 20261130. */
@@ -37,7 +35,7 @@ export function parseScore(value: string | null): Score {
   if (value === null) return {};
   const json = parseObject(value);
   // A score may be a rating alone.
-  const rating = toRating(json.rating ?? (DECIMAL_PATTERN.test(value) ? value : parseJson(value)));
+  const rating = toRating(json.rating ?? toNumber(value) ?? parseJson(value));
   const warning = toText(json.warning)?.trim() || undefined;
   if (rating === undefined)
     return warning === undefined ? { text: value } : { name: toText(json.name), warning };
@@ -69,7 +67,10 @@ export function parseReview(value: string): Review {
     text: toText(json.text),
     ...(reply && { reply }),
   };
-  return review.rating === undefined && review.text === undefined ? { text: value } : review;
+  if (review.text !== undefined) return review;
+  if (review.rating === undefined) return { text: value };
+  // A text of another type, such as a list of paragraphs, is still what the reviewer wrote.
+  return (json.text ?? null) === null ? review : { ...review, text: JSON.stringify(json.text) };
 }
 
 function parseJson(value: string): unknown {
@@ -84,30 +85,9 @@ function parseObject(value: string): Record<string, unknown> {
   return Object(parseJson(value)) as Record<string, unknown>;
 }
 
-/** For example, `{"$date": {"$numberLong": "1"}}` becomes `"1"`. */
-function unwrapValue(value: unknown): unknown {
-  while (typeof value === 'object' && value !== null) {
-    const [member, ...otherMembers] = Object.entries(value as Record<string, unknown>);
-    if (!member || otherMembers.length > 0 || !WRAPPER_NAME_PATTERN.test(member[0])) break;
-    value = member[1];
-  }
-  return value;
-}
-
 function toText(value: unknown): string | undefined {
   const text = unwrapValue(value);
   return typeof text === 'string' ? text : undefined;
-}
-
-function toNumber(value: unknown): number | undefined {
-  const scalar = unwrapValue(value);
-  if (typeof scalar === 'number') return scalar;
-  return typeof scalar === 'string' && DECIMAL_PATTERN.test(scalar) ? Number(scalar) : undefined;
-}
-
-function toRating(value: unknown): number | undefined {
-  const rating = toNumber(value);
-  return rating !== undefined && rating >= 0 && rating <= MAX_RATING ? rating : undefined;
 }
 
 /** A Unix timestamp becomes its day in UTC. Any other text is kept. */

@@ -7,6 +7,7 @@ import com.finchpost.protocol.codec.Bytes;
 import com.finchpost.protocol.codec.Hash;
 import com.finchpost.protocol.company.CompanyId;
 import com.finchpost.store.engine.TableFileWriter;
+import java.util.stream.Stream;
 
 /** The metadata that maps partition hashes back to host names. It is not signed: a name is checked by hashing it. */
 public final class CompanyNames {
@@ -21,6 +22,12 @@ public final class CompanyNames {
 
     public static void putName(WriteTransaction store, Hash partitionHash, String name) {
         store.putMetadata(createKey(partitionHash), Bytes.ofUtf8(name));
+        SellerIndex.addName(store, name);
+    }
+
+    static Stream<String> streamNames(StoreReader store) {
+        return store.streamMetadata(Bytes.wrap(PREFIX))
+                .map(entry -> entry.getValue().toUtf8());
     }
 
     /** Adds a name to a table file of the metadata column. {@code partitionHash} must ascend. */

@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -41,6 +42,16 @@ public interface StoreReader {
 
     /** Returns the first {@code limit} entries whose keys start with {@code prefix} and are at least {@code fromKey}. */
     NavigableMap<Bytes, Bytes> scanMetadata(Bytes prefix, Bytes fromKey, int limit);
+
+    /** Returns all entries whose keys start with {@code prefix}, in order. They are read in pages, as they are consumed. */
+    default Stream<Map.Entry<Bytes, Bytes>> streamMetadata(Bytes prefix) {
+        int pageSize = 1000;
+        return Stream.iterate(
+                        scanMetadata(prefix, prefix, pageSize),
+                        page -> !page.isEmpty(),
+                        page -> scanMetadata(prefix, page.lastKey().appendByte(0), pageSize))
+                .flatMap(page -> page.entrySet().stream());
+    }
 
     /** Returns a record's leaf without reading its value. */
     default @Nullable TrieLeaf findLeaf(TreeId tree, RecordKey key) {

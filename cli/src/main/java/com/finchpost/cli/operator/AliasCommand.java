@@ -8,6 +8,7 @@ import com.finchpost.origin.admin.RecordClient;
 import com.finchpost.protocol.company.CompanyId;
 import com.finchpost.protocol.redirect.Redirect;
 import com.finchpost.protocol.write.Guard;
+import com.google.common.base.Strings;
 import java.io.IOException;
 import java.util.Comparator;
 import java.util.List;
@@ -20,7 +21,9 @@ import picocli.CommandLine.Parameters;
 
 @Command(name = "alias", description = "Give a company further host names.")
 public final class AliasCommand extends EditCommand {
-    @Command(name = "add", description = "Make lookups of ALIAS show COMPANY. ALIAS must have no score or review.")
+    @Command(
+            name = "add",
+            description = "Make lookups of ALIAS show COMPANY. ALIAS must have no score, review or seller.")
     void addAlias(
             @Mixin AdminOptions admin,
             @Mixin ReasonOption reason,
@@ -57,7 +60,11 @@ public final class AliasCommand extends EditCommand {
         try (RecordClient client = admin.openRecordClient()) {
             alias = RedirectEdit.fetchRecord(client, input);
         }
-        checkArgument(alias.decodeValue() instanceof Redirect.Alias, "%s is not an alias", alias.company());
+        checkArgument(
+                alias.decodeValue() instanceof Redirect.Alias
+                        || Strings.nullToEmpty(alias.storedValue()).startsWith(Redirect.SUSPENDED_PREFIX),
+                "%s is not an alias",
+                alias.company());
         commitTransaction(admin, alias.createTransaction(null, reason), "Removed the alias " + alias.company());
     }
 

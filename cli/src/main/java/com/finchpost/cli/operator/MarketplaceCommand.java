@@ -42,6 +42,7 @@ public final class MarketplaceCommand extends EditCommand {
         var marketplace = new Redirect.Marketplace(patterns.stream()
                 .map(pattern -> parseRule(pattern.strip(), edit.company()))
                 .toList());
+        Redirect.checkRules(marketplace.encode());
         commitTransaction(admin, edit.createTransaction(marketplace, reason), "Set the rules of " + edit.company());
     }
 
@@ -59,6 +60,11 @@ public final class MarketplaceCommand extends EditCommand {
             throws IOException, InterruptedException {
         if (fetchMarketplace(admin, host).decodeValue() instanceof Redirect.Marketplace(List<SellerRule> rules)) {
             rules.forEach(rule -> getOutput().println(rule.pattern()));
+            try {
+                Redirect.checkRules(new Redirect.Marketplace(rules).encode());
+            } catch (IllegalArgumentException e) {
+                printNotice(String.valueOf(e.getMessage()));
+            }
         }
     }
 

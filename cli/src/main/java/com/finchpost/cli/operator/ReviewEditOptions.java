@@ -8,6 +8,7 @@ import com.finchpost.cli.terminal.InputOptions;
 import com.finchpost.cli.terminal.ReasonOption;
 import com.finchpost.origin.admin.RecordApi;
 import com.finchpost.protocol.codec.Json;
+import com.finchpost.protocol.company.AscendingIds;
 import com.finchpost.protocol.company.CompanyId;
 import com.finchpost.protocol.company.CompanyKeys;
 import com.finchpost.protocol.write.Operation;
@@ -62,8 +63,9 @@ final class ReviewEditOptions {
 
     String createNewestKey() throws IOException, InterruptedException {
         String newestKey = admin.fetchCompany(getCompany()).newestReviewKey();
+        // A first review is older than any that follows, whichever form of id the network's other writers use.
         return ReviewKeys.createNewestKey(
-                newestKey == null && input.toRules().ascendingIds() ? parseKey("0") : newestKey,
+                requireNonNullElse(newestKey, AscendingIds.complementKey(CompanyKeys.REVIEW_PREFIX + "0")),
                 System.currentTimeMillis());
     }
 
@@ -141,14 +143,22 @@ final class ReviewEditOptions {
     }
 
     /** Whether subdomains inherit the score, and a warning, are about the company. Only an explicit member changes them. */
-    private static String keepCompanyMembers(String newScore, @Nullable String oldScore) {
+    private String keepCompanyMembers(String newScore, @Nullable String oldScore) {
         ObjectNode members = ValueForms.readScoreMembers(newScore);
         ObjectNode oldMembers = ValueForms.readScoreMembers(oldScore);
         List<String> keptNames = Stream.of(ValueForms.COVERS_SUBDOMAINS, ValueForms.WARNING)
-                .filter(name -> !members.isEmpty() && !members.hasNonNull(name))
-                .filter(name -> oldMembers.path(name).booleanValue(false)
-                        || !oldMembers.path(name).stringValue("").isBlank())
+                .filter(name -> !members.hasNonNull(name) && oldMembers.hasNonNull(name))
+                .filter(name -> oldMembers.get(name).booleanValue(true)
+                        && !(oldMembers.get(name).isString()
+                                && oldMembers.get(name).stringValue().isBlank()))
                 .toList();
+        if (!keptNames.isEmpty() && members.isEmpty()) {
+            checkArgument(
+                    overwriteScore,
+                    "--score is neither a number nor a JSON object, so it cannot keep %s (--overwrite-score accepts it); nothing was changed",
+                    keptNames);
+            return newScore;
+        }
         keptNames.forEach(name -> members.set(name, oldMembers.get(name)));
         return keptNames.isEmpty() ? newScore : Json.encodeLine(members);
     }

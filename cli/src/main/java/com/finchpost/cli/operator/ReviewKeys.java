@@ -8,7 +8,6 @@ import com.finchpost.store.bulk.ReviewOrder;
 import com.google.common.base.Strings;
 import java.math.BigInteger;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /** Review keys, whose ids ascend from newest to oldest. */
 final class ReviewKeys {
@@ -27,15 +26,15 @@ final class ReviewKeys {
      * Returns a key that sorts before {@code newestKey}. It always ends in the inverted time, so that it differs from the
      * key of every removed review. The prefix is the one that leaves the most room for newer ids from other writers.
      */
-    static String createNewestKey(@Nullable String newestKey, long nowMillis) {
-        String newestId = newestKey == null ? "" : newestKey.substring(CompanyKeys.REVIEW_PREFIX.length());
+    static String createNewestKey(String newestKey, long nowMillis) {
+        String newestId = newestKey.substring(CompanyKeys.REVIEW_PREFIX.length());
         String sharedPrefix = newestId.replaceFirst("(?<=-)[0-9]{13}$", "");
         // The time alone would also sort before the integer ids that a database assigns later.
         boolean hasIntegerIds =
                 ReviewOrder.hasIntegerId(CompanyKeys.REVIEW_PREFIX + sharedPrefix.replaceFirst("-$", ""));
         return Stream.of(hasIntegerIds ? sharedPrefix : "", sharedPrefix, decrementId(newestId) + "-", "0-", "+")
                 .map(prefix -> CompanyKeys.REVIEW_PREFIX + prefix + (MAX_TIME_ID - nowMillis))
-                .filter(key -> newestKey == null || key.compareTo(newestKey) < 0)
+                .filter(key -> key.compareTo(newestKey) < 0)
                 .findFirst()
                 .orElseThrow(() -> new IllegalArgumentException(
                         "no id can be derived that sorts before '" + newestKey + "'; give one with --id"));

@@ -1,8 +1,11 @@
 package com.finchpost.origin.index;
 
+import static com.finchpost.origin.index.CompanyChange.changesRedirect;
+import static com.finchpost.origin.index.CompanyChange.findTarget;
 import static java.util.Objects.requireNonNull;
 
 import com.finchpost.origin.outcome.Outcome;
+import com.finchpost.protocol.codec.Bytes;
 import com.finchpost.protocol.codec.Hash;
 import com.finchpost.protocol.company.ReservedPartitions;
 import com.finchpost.protocol.redirect.AliasKeys;
@@ -10,13 +13,16 @@ import com.finchpost.protocol.redirect.Redirect;
 import com.finchpost.protocol.tree.Mutation;
 import com.finchpost.protocol.tree.RecordKey;
 import com.finchpost.protocol.tree.TreeId;
+import com.finchpost.store.CompanyNames;
 import com.finchpost.store.StoreReader;
 import com.finchpost.store.trie.TrieNode;
 import com.finchpost.store.trie.TrieSearch;
+import com.google.common.collect.HashMultimap;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
+import com.google.common.collect.SetMultimap;
+import java.util.Collections;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -24,6 +30,8 @@ import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Keeps two invariants after every transaction: no alias has an alias as its target, and an alias has no other record.
@@ -31,13 +39,15 @@ import org.jspecify.annotations.Nullable;
  * thread-safe.
  */
 public final class AliasIndex {
+    private static final Logger LOGGER = LoggerFactory.getLogger(AliasIndex.class);
+
     private final Map<Hash, Hash> targetsByAlias = new HashMap<>();
-    private final Multiset<Hash> targets = HashMultiset.create();
+    private final SetMultimap<Hash, Hash> aliasesByTarget = HashMultimap.create();
 
     public AliasIndex(StoreReader store) {
         visitAliases(store, (alias, target) -> {
             targetsByAlias.put(alias, target);
-            targets.add(target);
+            aliasesByTarget.put(target, alias);
         });
     }
 
@@ -77,7 +87,7 @@ public final class AliasIndex {
             CompanyChange targetChange = changes.get(change.target);
             boolean isTargetAlias =
                     targetChange == null ? targetsByAlias.containsKey(change.target) : targetChange.target != null;
-            if (isTargetAlias || targets.count(company) > releasedTargets.count(company)) {
+            if (isTargetAlias || aliasesByTarget.get(company).size() > releasedTargets.count(company)) {
                 return new Outcome(Outcome.Kind.ALIAS_CHAIN, change.lastPutIndex);
             }
             if (!change.putKeys.isEmpty()
@@ -96,15 +106,62 @@ public final class AliasIndex {
         Hash company = mutation.partitionHash();
         Hash previous = targetsByAlias.remove(company);
         if (previous != null) {
-            targets.remove(previous);
+            aliasesByTarget.remove(previous, company);
         }
         Hash target = findTarget(mutation);
         if (target == null) {
             return previous == null ? null : new Mutation.Delete(AliasKeys.createEntryKey(company));
         }
         targetsByAlias.put(company, target);
-        targets.add(target);
+        aliasesByTarget.put(target, company);
         return AliasKeys.createEntry(company, target);
+    }
+
+    /**
+     * Lists the company's alias if a node of release 0.6.0 stored it unchecked. If it breaks an invariant, it is suspended
+     * instead, so that lookups show the records again. Returns the mutation that does either, or null.
+     *
+     * @param names any recent state, for the log message
+     */
+    @Nullable
+    Mutation adoptAlias(CompanyRecords records, StoreReader store, StoreReader names) {
+        Hash company = records.getCompany();
+        RecordKey key = Redirect.createKey(company);
+        Bytes value = containsAlias(company) ? null : records.findValue(key);
+        Hash target = value == null ? null : AliasKeys.findTarget(value);
+        if (value == null || target == null) {
+            return null;
+        }
+        Bytes targetValue = store.getValue(TreeId.DATA, Redirect.createKey(target));
+        boolean isChain = aliasesByTarget.containsKey(company)
+                || (targetValue != null && AliasKeys.findTarget(targetValue) != null);
+        if (!isChain && records.countWrittenRecords() == 1) {
+            return addMutation(new Mutation.Put(key, value));
+        }
+        LOGGER.warn(
+                "Suspended the record '{}' of {}, because {}",
+                value.toUtf8(),
+                CompanyNames.findCompany(names, company),
+                isChain ? "it is part of a chain of aliases" : "it hides that company's records");
+        return new Mutation.Put(key, Bytes.ofUtf8(Redirect.SUSPENDED_PREFIX + value.toUtf8()));
+    }
+
+    /** Returns a view of the aliases of {@code target}, in no defined order. */
+    public Set<Hash> listAliases(Hash target) {
+        return Collections.unmodifiableSet(aliasesByTarget.get(target));
+    }
+
+    boolean isEmpty() {
+        return targetsByAlias.isEmpty();
+    }
+
+    boolean containsAlias(Hash company) {
+        return targetsByAlias.containsKey(company);
+    }
+
+    /** Returns the change of a transaction that has no mutation of {@code company} yet. */
+    CompanyChange createChange(Hash company) {
+        return new CompanyChange(targetsByAlias.get(company));
     }
 
     /** Returns the net change of each company that is an alias before or during {@code mutations}. */
@@ -112,7 +169,7 @@ public final class AliasIndex {
         Map<Hash, CompanyChange> changes = new LinkedHashMap<>();
         for (Mutation mutation : mutations) {
             if (targetsByAlias.containsKey(mutation.partitionHash()) || findTarget(mutation) != null) {
-                changes.computeIfAbsent(mutation.partitionHash(), hash -> new CompanyChange(targetsByAlias.get(hash)));
+                changes.computeIfAbsent(mutation.partitionHash(), this::createChange);
             }
         }
         for (int index = 0; index < mutations.size() && !changes.isEmpty(); index++) {
@@ -122,66 +179,5 @@ public final class AliasIndex {
             }
         }
         return changes;
-    }
-
-    private static boolean changesRedirect(Mutation mutation) {
-        return switch (mutation) {
-            case Mutation.Put put -> put.key().sortKey().equals(Redirect.SORT_KEY);
-            case Mutation.Delete delete -> delete.key().sortKey().equals(Redirect.SORT_KEY);
-            case Mutation.DeletePartition _ -> true;
-        };
-    }
-
-    private static @Nullable Hash findTarget(Mutation mutation) {
-        return mutation instanceof Mutation.Put put && changesRedirect(put) ? AliasKeys.findTarget(put.value()) : null;
-    }
-
-    private static final class CompanyChange {
-        /** The keys other than the redirect that the transaction leaves stored by a put. */
-        final Set<RecordKey> putKeys = new HashSet<>();
-
-        final Set<RecordKey> deletedKeys = new HashSet<>();
-
-        @Nullable
-        Hash target;
-
-        boolean isCompanyDeleted;
-        int lastPutIndex;
-
-        CompanyChange(@Nullable Hash target) {
-            this.target = target;
-        }
-
-        void addMutation(Mutation mutation, int index) {
-            if (changesRedirect(mutation)) {
-                target = findTarget(mutation);
-            }
-            switch (mutation) {
-                case Mutation.Put put -> {
-                    lastPutIndex = index;
-                    if (!changesRedirect(put)) {
-                        putKeys.add(put.key());
-                    }
-                }
-                case Mutation.Delete delete -> {
-                    putKeys.remove(delete.key());
-                    deletedKeys.add(delete.key());
-                }
-                case Mutation.DeletePartition _ -> {
-                    putKeys.clear();
-                    isCompanyDeleted = true;
-                }
-            }
-        }
-
-        boolean keepsStoredRecord(Hash company, StoreReader store) {
-            Set<RecordKey> replacedKeys = new HashSet<>(deletedKeys);
-            replacedKeys.add(Redirect.createKey(company));
-            return !isCompanyDeleted
-                    && new CompanyRecords(store, company).countWrittenRecords()
-                            > replacedKeys.stream()
-                                    .filter(key -> store.findLeaf(TreeId.DATA, key) != null)
-                                    .count();
-        }
     }
 }

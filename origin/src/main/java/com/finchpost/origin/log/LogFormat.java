@@ -61,6 +61,12 @@ public final class LogFormat {
     /** That of release 0.7.0; see docs/formats/records.md. */
     public static final int TAKEDOWN_RECORDS = 6;
 
+    /** From this format, an alias has no sellers, and the backfill adopts the aliases that release 0.6.0 stored. */
+    public static final int ALIAS_SELLERS = TAKEDOWN_RECORDS;
+
+    /** From this format, quoted and wrapped ratings are indexed, and deprecated language codes as their replacements. */
+    public static final int CANONICAL_FACETS = TAKEDOWN_RECORDS;
+
     /** The format of a new or restored network. */
     public static final int LATEST = TAKEDOWN_RECORDS;
 

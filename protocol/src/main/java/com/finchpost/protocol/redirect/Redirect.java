@@ -25,6 +25,9 @@ public sealed interface Redirect {
 
     Bytes SORT_KEY = Bytes.ofUtf8(KEY);
 
+    /** Precedes an alias that the origin has disabled, which makes it a value that lookups ignore. */
+    String SUSPENDED_PREFIX = "suspended ";
+
     String encode();
 
     static RecordKey createKey(Hash company) {
@@ -45,6 +48,13 @@ public sealed interface Redirect {
         if (parse(value) instanceof Alias(String target)) {
             String normalized = CompanyId.parse(target).toString();
             checkArgument(target.equals(normalized), "alias target '%s' must be spelled '%s'", target, normalized);
+        }
+    }
+
+    /** Throws {@link IllegalArgumentException} if {@code value} has a rule that would miss its sellers. Lookups accept such rules. */
+    static void checkRules(String value) {
+        if (decode(value) instanceof Marketplace marketplace) {
+            marketplace.rules().forEach(marketplace::checkRule);
         }
     }
 
@@ -107,6 +117,28 @@ public sealed interface Redirect {
                     .findFirst()
                     .map(id -> SellerName.createName(marketplace, id))
                     .orElse(null);
+        }
+
+        /** As a URL, a rule stands for all its pages, so the first match must find its placeholder there. */
+        private void checkRule(SellerRule rule) {
+            checkArgument(
+                    !rule.hasPartialWildcard(),
+                    "rule '%s' has a '*' that is not a whole segment or value; percent-encode a literal one",
+                    rule.pattern());
+            UrlPath url = UrlPath.parse(rule.pattern());
+            checkArgument(
+                    SellerRule.PLACEHOLDER.equals(rule.findSellerId(url)),
+                    "rule '%s' matches no URL; expected {seller} in a segment, or in the value of a parameter that occurs once",
+                    rule.pattern());
+            SellerRule firstMatch = rules.stream()
+                    .filter(other -> other.findSellerId(url) != null)
+                    .findFirst()
+                    .orElse(rule);
+            checkArgument(
+                    SellerRule.PLACEHOLDER.equals(firstMatch.findSellerId(url)),
+                    "rule '%s' is unreachable, because '%s' finds another seller in its URLs; put it before that rule",
+                    rule.pattern(),
+                    firstMatch.pattern());
         }
 
         @Override

@@ -2,9 +2,14 @@ package com.finchpost.protocol.redirect;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import com.finchpost.protocol.company.SellerName;
 import com.google.common.base.Ascii;
 import com.google.common.base.CharMatcher;
+import com.google.common.base.Splitter;
+import com.google.common.collect.Iterables;
+import java.util.Iterator;
 import java.util.Map;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,9 +18,12 @@ import org.jspecify.annotations.Nullable;
  * compared once, so matching never backtracks.
  */
 public record SellerRule(String pattern) {
-    private static final String PLACEHOLDER = "{seller}";
+    static final String PLACEHOLDER = "{seller}";
     private static final int MAX_LENGTH = 200;
     private static final CharMatcher CHARACTERS = CharMatcher.inRange('!', '~').and(CharMatcher.noneOf("#\\{}"));
+    /** An asterisk of the path that has a neighbour in its segment, or one of the query that is not a whole value. */
+    private static final Pattern PARTIAL_WILDCARD =
+            Pattern.compile("^[^?]*([^/?]\\*|\\*[^/?])|\\?.*((?<!=)\\*|=[^&]*=\\*|\\*[^&])");
 
     public SellerRule {
         String quoted = Ascii.truncate(pattern, MAX_LENGTH, "...");
@@ -36,12 +44,12 @@ public record SellerRule(String pattern) {
     @Nullable
     String findSellerId(UrlPath url) {
         UrlPath expected = UrlPath.parse(pattern);
-        if (url.segments().size() < expected.segments().size()) {
-            return null;
-        }
         StringBuilder id = new StringBuilder();
-        for (int index = 0; index < expected.segments().size(); index++) {
-            if (!matchPart(expected.segments().get(index), url.segments().get(index), id)) {
+        Iterator<String> segments = url.segments().iterator();
+        for (String encoded : expected.segments()) {
+            String segment = SellerName.decodeComponent(encoded);
+            String actual = readSegment(segments, CharMatcher.is(';').countIn(segment));
+            if (actual.isEmpty() || !matchPart(segment, actual, id)) {
                 return null;
             }
         }
@@ -53,6 +61,23 @@ public record SellerRule(String pattern) {
             }
         }
         return id.isEmpty() ? null : id.toString();
+    }
+
+    /** Returns whether an asterisk is part of a longer segment or value, where it matches only itself. */
+    boolean hasPartialWildcard() {
+        return PARTIAL_WILDCARD.matcher(pattern).find();
+    }
+
+    /**
+     * Returns the next non-empty decoded segment, or the empty string. Path parameters after the first {@code
+     * parameterCount}, such as {@code ;jsessionid=1}, do not select a page, and are removed.
+     */
+    private static String readSegment(Iterator<String> segments, int parameterCount) {
+        String segment = "";
+        while (segment.isEmpty() && segments.hasNext()) {
+            segment = String.join(";", Iterables.limit(Splitter.on(';').split(segments.next()), 1 + parameterCount));
+        }
+        return SellerName.decodeComponent(segment);
     }
 
     /** Returns whether {@code actual} matches, and appends the text at the placeholder to {@code id}. */

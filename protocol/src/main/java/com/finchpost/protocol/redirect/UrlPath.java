@@ -6,7 +6,12 @@ import com.google.common.base.Splitter;
 import com.google.common.collect.ImmutableSetMultimap;
 import java.util.List;
 
-/** The non-empty segments and query values of a URL, each as a result of {@link SellerName#decodeComponent}. */
+/**
+ * The non-empty segments and query values of a URL.
+ *
+ * @param segments still encoded, because only a literal semicolon starts a path parameter
+ * @param valuesByParameter results of {@link SellerName#decodeComponent}
+ */
 record UrlPath(List<String> segments, ImmutableSetMultimap<String, String> valuesByParameter) {
     /** Parses the part of a URL after its authority, in linear time. */
     static UrlPath parse(String path) {
@@ -21,11 +26,6 @@ record UrlPath(List<String> segments, ImmutableSetMultimap<String, String> value
             }
         }
         return new UrlPath(
-                Splitter.on(CharMatcher.anyOf("/\\"))
-                        .omitEmptyStrings()
-                        .splitToStream(parts.getFirst())
-                        .map(SellerName::decodeComponent)
-                        .toList(),
-                values.build());
+                Splitter.on(CharMatcher.anyOf("/\\")).omitEmptyStrings().splitToList(parts.getFirst()), values.build());
     }
 }

@@ -2,8 +2,10 @@ package com.finchpost.store.bulk;
 
 import com.finchpost.files.LineErrors;
 import com.finchpost.protocol.codec.Hash;
+import com.finchpost.protocol.company.SellerName;
 import com.finchpost.protocol.redirect.AliasKeys;
 import com.finchpost.protocol.redirect.Redirect;
+import com.finchpost.protocol.tree.RecordKey;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -13,6 +15,9 @@ import org.jspecify.annotations.Nullable;
 /** Checks an input's aliases as the origin checks a write's, and derives their {@link AliasKeys} entries. Thread-safe. */
 final class AliasCollector {
     private final Map<Hash, Line> linesByCompany = new ConcurrentHashMap<>();
+    /** By the hash of a marketplace, the number of the first line of one of its sellers. */
+    private final Map<Hash, Long> sellerLinesByHost = new ConcurrentHashMap<>();
+
     private final LineErrors errors;
 
     /** The last line with a company's redirect. {@code target} is null unless that is an alias. */
@@ -23,6 +28,10 @@ final class AliasCollector {
     }
 
     void addRecord(ImportRecord record) {
+        if (SellerName.isSeller(record.name())) {
+            sellerLinesByHost.merge(
+                    RecordKey.hashPartition(SellerName.extractHost(record.name())), record.lineNumber(), Math::min);
+        }
         if (record.key().sortKey().equals(Redirect.SORT_KEY)) {
             linesByCompany.merge(
                     record.key().partitionHash(),
@@ -44,6 +53,19 @@ final class AliasCollector {
                         line.number(),
                         "line %d: the alias's target is an alias on line %d; name the company that has the records"
                                 .formatted(line.number(), next.number()));
+            }
+        });
+    }
+
+    /** Reports one line of each alias that has sellers. */
+    void checkSellers() {
+        sellerLinesByHost.forEach((host, lineNumber) -> {
+            Line alias = findAlias(host);
+            if (alias != null) {
+                errors.addError(
+                        lineNumber,
+                        "line %d: its seller's host is an alias on line %d, so no page would show it; name that host's sellers after the alias's target"
+                                .formatted(lineNumber, alias.number()));
             }
         });
     }

@@ -7,6 +7,7 @@ import com.finchpost.protocol.company.AscendingIds;
 import com.finchpost.protocol.company.CompanyHost;
 import com.finchpost.protocol.company.CompanyId;
 import com.finchpost.protocol.company.CompanyKeys;
+import com.finchpost.protocol.company.SellerName;
 import com.finchpost.protocol.redirect.Redirect;
 import com.google.common.base.Ascii;
 import java.util.ArrayList;
@@ -77,8 +78,8 @@ public record InputRules(
     /** Throws {@link IllegalArgumentException} if {@code value} is JSON, but not of the form that {@code key} has. */
     public void checkValue(String key, String value) {
         try {
-            if (key.equals(Redirect.KEY) && (!allowAnyValue || Redirect.hasKeyword(value))) {
-                Redirect.checkValue(value);
+            if (key.equals(Redirect.KEY)) {
+                checkRedirect(value);
             } else if (!allowAnyValue) {
                 ValueForms.checkRecordValue(key, value);
             }
@@ -88,9 +89,21 @@ public record InputRules(
         }
     }
 
+    /** An export may have a suspended alias. */
+    private void checkRedirect(String value) {
+        if (Redirect.hasKeyword(value) || !(allowAnyValue || value.startsWith(Redirect.SUSPENDED_PREFIX))) {
+            Redirect.checkValue(value);
+        }
+        if (!allowAnyValue) {
+            Redirect.checkRules(value);
+        }
+    }
+
     private void checkDot(CompanyId company) {
         checkArgument(
-                allowDotlessCompany || company.name() == null || company.name().contains("."),
+                allowDotlessCompany
+                        || company.name() == null
+                        || SellerName.extractHost(company.name()).contains("."),
                 "company '%s' has no dot; expected a host name or a complete URL (--allow-dotless-company accepts it)",
                 company);
     }

@@ -101,6 +101,7 @@ public final class SortedInput implements AutoCloseable {
                         count -> progressListener.accept(toProgress.apply(count)))
                 .spillInput(workers);
         aliases.checkChains();
+        aliases.checkSellers();
         Set<SpillFile> filesWithRedirects = aliases.getCompanies().stream()
                 .map(company -> selectFile(spillFiles, company))
                 .collect(Collectors.toSet());

@@ -8,11 +8,13 @@ import com.finchpost.protocol.company.CompanyKeys;
 import com.google.common.base.Ascii;
 import com.google.common.base.Strings;
 import com.google.common.collect.ImmutableMap;
+import java.math.BigDecimal;
 import java.util.Map;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
+import tools.jackson.core.StreamReadFeature;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 
@@ -109,11 +111,19 @@ public final class ValueForms {
         }
     }
 
-    /** Returns the members of a score: a rating alone is one member, and other text has none. */
+    /** Returns the members of a score as the extension reads them: a rating alone is one member, and other text has none. */
     public static ObjectNode readScoreMembers(@Nullable String score) {
         ObjectNode members = Json.MAPPER.createObjectNode();
+        String text = Strings.nullToEmpty(score).strip();
+        // JSON has no leading zeros.
+        if (DECIMAL.matcher(text).matches()) {
+            return members.put(RATING, new BigDecimal(text));
+        }
         try {
-            JsonNode parsed = Json.MAPPER.readTree(Strings.nullToEmpty(score));
+            JsonNode parsed = Json.MAPPER
+                    .reader()
+                    .without(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
+                    .readTree(text);
             if (parsed instanceof ObjectNode object) {
                 return object;
             }

@@ -322,12 +322,46 @@ class ModeratorIntentTest {
         origin.runSuccessfully("review", "takedown", "count.test", 3, score, "--overwrite-score");
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"1", "{\"BOOL\":true}", "false,\"covers_subdomains\":1"})
+    void scoreUpdateKeepsEveryFormOfSubdomainCoverage(String flag) throws IOException {
+        String score = "{\"rating\":4,\"covers_subdomains\":" + flag + "}";
+        origin.runSuccessfully(
+                "write",
+                "--allow-any-value",
+                origin.writeFile(formatEdit(Operation.ofPut("forms.test", "score", score))));
+
+        assertFails(
+                origin.runCommand("review", "add", "forms.test", "--value=Fine.", "--score=good", "--allow-any-value"),
+                "cannot keep [covers_subdomains]");
+        origin.runSuccessfully("review", "add", "forms.test", "--value=Fine.", "--score=3");
+
+        assertThat(origin.lookupCompany("forms.test").get("score").stringValue())
+                .isEqualTo("{\"rating\":3,\"covers_subdomains\":" + (flag.endsWith("1") ? "1" : flag) + "}");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"2", "R2"})
+    void addedFirstReviewsSortAfterALaterConvertedId(String id) throws IOException {
+        String company = "first-" + id + ".test";
+        origin.runSuccessfully("review", "add", company, "--value=First");
+        origin.runSuccessfully("review", "add", company, "--value=Second");
+        origin.runSuccessfully(
+                "write",
+                "--ascending-ids",
+                origin.writeFile(formatEdit(Operation.ofPut(company, "review/" + id, "Third"))));
+
+        assertThat(origin.lookupCompany(company).get("reviews").findValuesAsString("value"))
+                .containsExactly("Third", "Second", "First");
+    }
+
     @Test
     void scoreUpdateKeepsSubdomainCoverageUnlessItStatesIt() throws IOException {
         writeEdits(Operation.ofPut("covers.test", "score", "{\"rating\":4,\"covers_subdomains\":true}"));
         Map<String, String> storedByGiven = ImmutableMap.of(
                 "{\"rating\": 3.5}", "{\"rating\":3.5,\"covers_subdomains\":true}",
                 "4.25", "{\"rating\":4.25,\"covers_subdomains\":true}",
+                "04.5", "{\"rating\":4.5,\"covers_subdomains\":true}",
                 "{\"rating\":2,\"covers_subdomains\":false}", "{\"rating\":2,\"covers_subdomains\":false}",
                 "1", "1");
         for (Map.Entry<String, String> entry : storedByGiven.entrySet()) {

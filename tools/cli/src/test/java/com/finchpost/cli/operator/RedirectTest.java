@@ -104,6 +104,8 @@ class RedirectTest {
                 .containsExactly("\"4.4\"", "\"1\"", "\"5\"", "null");
         assertThat(origin.runSuccessfully("audit", "market.test~m\u00fcller")).contains("m%c3%bcller");
         assertFails(origin.runCommand("marketplace", "set", "market.test", "/stores/(.*)"), "{seller} exactly once");
+        assertFails(
+                origin.runCommand("marketplace", "set", "market.test", "/a/{seller}", "/a/b/{seller}"), "unreachable");
 
         origin.runSuccessfully("marketplace", "remove", "market.test");
         assertThat(lookupScore("market.test/stores/scam")).isEqualTo("\"4.4\"");
@@ -157,13 +159,17 @@ class RedirectTest {
         Path records = origin.writeFile(formatRecord("a.test", "redirect", "alias b.test")
                 + formatRecord("b.test", "redirect", "alias c.test")
                 + formatRecord("b.test", "score", "1")
-                + formatRecord("d.test", "redirect", "c.test"));
+                + formatRecord("d.test", "redirect", "c.test")
+                + formatRecord("a.test~seller", "score", "1")
+                + formatRecord("e.test", "redirect", "sellers /shop?{seller}"));
 
         assertFails(
                 new OriginFixture(otherDirectory).createNetwork(records, "--allow-unordered-ids"),
                 "line 1: the alias's target is an alias on line 2",
                 "line 3: its company is an alias on line 2",
-                "expected 'alias COMPANY'");
+                "expected 'alias COMPANY'",
+                "line 5: its seller's host is an alias on line 1",
+                "matches no URL");
     }
 
     private static Path writeAliases(String alias, String target) throws IOException {
