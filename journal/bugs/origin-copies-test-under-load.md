@@ -1,6 +1,6 @@
 # The test of the origin's ten copies failed on an overloaded machine
 
-**Status:** open. The test and its limit are unchanged.
+**Status:** fixed in the test. Its limit and its window are unchanged.
 
 **Symptom.** `SynchronizerTest.fleetWithFaultyMirrorsGetsEveryEditWithinTenOriginCopies` measured 10.25 copies once, without pushes, with over 200 runnable threads on 32 cores.
 Four diagnostic runs of that case at a load average of about 130 gave 6.4 to 6.7.
@@ -17,7 +17,16 @@ Mirrors that get no processor for 1.2 s become overdue, and can spend the set-up
 
 It needs both: silent slots save 7 copies per version during a slow set-up, and a stall spends them. The cumulative bound held. The original failure had no trace, so this is a sufficient cause, not a proven one.
 
-**Not adopted.** Counting from the first version is less sensitive to that, but laxer: it gave 5.3 in a run whose window gave 6.5. The fix is to run the mirrors on a simulated clock.
+**Not adopted.** Counting from the first version is less sensitive to that, but laxer: it gave 5.3 in a run whose window gave 6.5.
+
+**Fix.** The saved budget is intended: it lets mirrors catch up after an outage. The test was wrong to let its set-up save an arbitrary amount, so it now seals only two versions before its mirrors have started.
+With a set-up that was 10 s longer, at a load average of 60 to 90:
+
+| Stall, s | Copies before | Copies after |
+|---|---|---|
+| 0 | 8.1 | 6.6 |
+| 3 | 15.9, 11.1, 11.0 | 8.2, 8.4, 8.6 |
+| 6 | 21.8, 21.5 | 8.5, 8.4 |
 
 ## A second failure: one missing delta
 

@@ -106,10 +106,9 @@ describe('the public log of roots', { concurrency: true }, () => {
             chrome.runtime.sendMessage<object, Diagnostics>({ type: 'diagnostics' }),
           )
         ).status?.log;
-      const runCheck = async () => {
+      const startCheck = async () => {
         await waitForLog();
         await extensionPage.evaluate(() => chrome.alarms.create('log-check', { when: Date.now() }));
-        await waitUntil(async () => (await readStatus())?.pendingRootCount === 0);
       };
 
       await session.openVerifiedShop('alpine-outfitters');
@@ -117,7 +116,8 @@ describe('the public log of roots', { concurrency: true }, () => {
         extensionPage.evaluate(() => chrome.alarms.get('log-check')),
       );
       assert.ok(alarm.scheduledTime <= Date.now() + CHECK_DELAY_MS);
-      await runCheck();
+      await startCheck();
+      await waitUntil(async () => (await readStatus())?.pendingRootCount === 0);
       assert.equal((await readStatus())?.fork, undefined);
       assert.equal(proxy.requests.filter(({ url }) => url?.startsWith('/v1/log-proof')).length, 1);
 
@@ -125,7 +125,9 @@ describe('the public log of roots', { concurrency: true }, () => {
       await (await session.openShop('bargain-gadgets')).waitForText('.badge', /No reviews$/);
       proxy.lookupMode = 'forward';
       const badge = await session.openVerifiedShop('fern-and-clay');
-      await runCheck();
+      await startCheck();
+      // The conflict makes the views refresh, which queues a new root at once.
+      await waitUntil(async () => (await readStatus())?.fork);
 
       await badge.waitForText('.badge', /Reviews may be forged$/);
       await badge.openPanel();

@@ -65,6 +65,10 @@ class SynchronizerTest {
     @ParameterizedTest
     @ValueSource(ints = {0, 2})
     void fleetWithFaultyMirrorsGetsEveryEditWithinTenOriginCopies(int pushUpstreams) throws IOException {
+        // The second version releases the first root. Each further one would save fallback budget for the measured
+        // versions, by an amount that depends on the duration of the set-up.
+        await().atMost(TIMEOUT).until(() -> network.getVersion() >= 2);
+        network.stopSealing();
         for (int index = 0; index < 40; index++) {
             network.addMirror(
                     index % 5 < 2 ? FeedNetwork.ALL_SHARDS : List.of(index % FeedNetwork.SHARD_COUNT),
@@ -549,11 +553,8 @@ class SynchronizerTest {
         subject.assertEditsAreExact();
     }
 
-    /** Prevents the gap of {@link #deltasThatPrecedeTheOnlyHoldersStartAreSkipped}, however long the start takes. */
+    /** Call while sealing is stopped. Prevents the gap of {@link #deltasThatPrecedeTheOnlyHoldersStartAreSkipped}. */
     private void startAtCommonVersion() {
-        // The second version releases the first root.
-        await().atMost(TIMEOUT).until(() -> network.getVersion() >= 2);
-        network.stopSealing();
         network.publishDirectory();
         await().atMost(TIMEOUT)
                 .until(() ->
