@@ -12,6 +12,8 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 
 /**
  * An owner-only directory for a copy of records that must not outlive an unfinished command. It is deleted when it is
@@ -22,6 +24,15 @@ public final class StagingDirectory implements AutoCloseable {
     private static final String LOCK_FILE_NAME = "lock";
     private static final String CONTENT_NAME = "content";
 
+    /**
+     * The names of this process's directories. Probing their lock would release it, as closing any descriptor of a file
+     * does.
+     */
+    private static final Set<String> OPEN_NAMES = ConcurrentHashMap.newKeySet();
+
+    /** The JVM runs shutdown hooks concurrently, and one directory can be inside another. */
+    private static final Object EXIT_LOCK = new Object();
+
     private final Path root;
     private final Path contentDirectory;
     private final FileChannel lockFile;
@@ -31,6 +42,7 @@ public final class StagingDirectory implements AutoCloseable {
         DurableFiles.createDirectories(parent);
         deleteAbandonedDirectories(parent);
         root = Files.createTempDirectory(parent, PREFIX);
+        OPEN_NAMES.add(String.valueOf(root.getFileName()));
         lockFile = FileChannel.open(root.resolve(LOCK_FILE_NAME), CREATE_NEW, WRITE);
         lockFile.lock();
         // It stays owner-only after it is moved.
@@ -75,7 +87,9 @@ public final class StagingDirectory implements AutoCloseable {
 
     private void deleteOnExit() {
         try {
-            deleteRoot();
+            synchronized (EXIT_LOCK) {
+                deleteRoot();
+            }
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
@@ -89,6 +103,8 @@ public final class StagingDirectory implements AutoCloseable {
                 DurableFiles.deleteRecursively(Files.move(contentDirectory, root.resolve("deleted")));
             }
             DurableFiles.deleteRecursively(root);
+        } finally {
+            OPEN_NAMES.remove(String.valueOf(root.getFileName()));
         }
     }
 
@@ -99,7 +115,9 @@ public final class StagingDirectory implements AutoCloseable {
         }
         try (DirectoryStream<Path> candidates = Files.newDirectoryStream(parent, PREFIX + "*")) {
             for (Path candidate : candidates) {
-                if (Files.isWritable(candidate) && isAbandoned(candidate)) {
+                if (!OPEN_NAMES.contains(String.valueOf(candidate.getFileName()))
+                        && Files.isWritable(candidate)
+                        && isAbandoned(candidate)) {
                     createJournal(candidate).revertIncompleteMerge();
                     DurableFiles.deleteRecursively(candidate);
                 }

@@ -41,6 +41,33 @@ class StagingDirectoryTest {
         assertThat(target.resolve("offline/file")).hasContent("the operator's own key");
     }
 
+    @Test
+    void anotherProcessKeepsBothDirectoriesOfThisOne() throws IOException, InterruptedException {
+        try (StagingDirectory first = new StagingDirectory(target);
+                StagingDirectory second = new StagingDirectory(target)) {
+            Process process = new ProcessBuilder(
+                            Path.of(System.getProperty("java.home"), "bin", "java")
+                                    .toString(),
+                            "-cp",
+                            System.getProperty("java.class.path"),
+                            CleanupProgram.class.getName(),
+                            target.toString())
+                    .start();
+
+            assertThat(process.waitFor()).isZero();
+            assertThat(first.getPath()).exists();
+            assertThat(second.getPath()).exists();
+        }
+    }
+
+    static final class CleanupProgram {
+        private CleanupProgram() {}
+
+        public static void main(String[] arguments) throws IOException {
+            StagingDirectory.deleteAbandonedDirectories(Path.of(arguments[0]));
+        }
+    }
+
     /** Returns a directory whose merge has stopped at its last rename. */
     private StagingDirectory startFailingMerge() throws IOException {
         StagingDirectory staging = new StagingDirectory(target);

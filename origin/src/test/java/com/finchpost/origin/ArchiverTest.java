@@ -12,7 +12,7 @@ import com.finchpost.consensus.LogPosition;
 import com.finchpost.consensus.ReplicatedLog;
 import com.finchpost.files.JsonFiles;
 import com.finchpost.origin.admin.AdminClient;
-import com.finchpost.origin.archive.ArchiveDamageException;
+import com.finchpost.origin.archive.ArchiveChangedException;
 import com.finchpost.origin.archive.ArchiveKey;
 import com.finchpost.origin.archive.ArchiveReader;
 import com.finchpost.origin.archive.ArchiveTracker;
@@ -27,6 +27,7 @@ import com.finchpost.origin.config.OriginConfig;
 import com.finchpost.origin.config.OriginSettings;
 import com.finchpost.origin.control.Credential;
 import com.finchpost.origin.control.NextEpoch;
+import com.finchpost.origin.control.OperatorCommand;
 import com.finchpost.origin.setup.KeyFiles;
 import com.finchpost.protocol.config.AdminConfig;
 import com.finchpost.protocol.write.Operation;
@@ -47,7 +48,6 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
-import org.awaitility.core.ConditionTimeoutException;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Tag;
@@ -204,21 +204,21 @@ class ArchiverTest {
         String removedText = createIncompressibleText(2);
         cluster.writeOperation("origin-0", Operation.ofPut(OriginCluster.COMPANY, "review/8", keptText));
         writeReview("origin-0", removedText);
-        restartArchiverAfter(Duration.ofHours(25));
+        restartOriginAfter(Duration.ofHours(25));
         cluster.writeOperation("origin-0", Operation.ofDelete(OriginCluster.COMPANY, "review/7"));
-        restartArchiverAfter(Duration.ofHours(50));
+        restartOriginAfter(Duration.ofHours(50));
         assertThat(findInBases(removedText)).containsExactly(false, true, false);
         assertThat(readArchivedLog()).contains(removedText.substring(0, EXCERPT_LENGTH));
 
         if (isPurged) {
             cluster.admin.requestPurge();
         } else {
-            restartArchiverAfter(Duration.ofHours(25).plusDays(4));
+            restartOriginAfter(Duration.ofHours(25).plusDays(4));
         }
 
         // A reader fails if the archiver deletes a base meanwhile.
         await().atMost(OriginCluster.TIMEOUT)
-                .ignoreException(ArchiveDamageException.class)
+                .ignoreException(ArchiveChangedException.class)
                 .until(() -> !findInBases(removedText).contains(true));
         assertThat(findInBases(keptText)).hasSize(isPurged ? 1 : 2).containsOnly(true);
         assertThat(readArchivedLog()).doesNotContain(removedText.substring(0, EXCERPT_LENGTH));
@@ -289,7 +289,114 @@ class ArchiverTest {
         assertThat(openReader().requireLatestTimeline().bases()).containsExactly(original);
     }
 
-    /** An expected failure for docs/known-issues.md: it passes only while its last assertion fails. */
+    @Test
+    void startOnAnEmptyMountPointOrAnotherArchiveIsRefused() throws Exception {
+        startNetwork(1, SETTINGS);
+        stopArchiver();
+        Path archive = directory.resolve("archive");
+        Path volume = Files.move(archive, directory.resolve("volume"));
+        Files.createDirectory(archive);
+
+        assertThatThrownBy(this::startArchiver).hasMessageContaining("found none; is its volume mounted?");
+        assertThat(archive).isEmptyDirectory();
+
+        ArchiveWriter.open(archive, ArchiveKey.readFile(directory.resolve("key")))
+                .close();
+        assertThatThrownBy(this::startArchiver).hasMessageContaining("expected archive");
+
+        Files.move(archive, directory.resolve("other"));
+        Files.move(volume, archive);
+        startArchiver();
+    }
+
+    @Test
+    void configurationWithoutAnArchiveIdAdoptsTheExistingArchive() throws Exception {
+        startNetwork(1, SETTINGS);
+        stopArchiver();
+        String config = Files.readString(getConfigFile());
+        assertThat(config).contains("archive_id");
+        Files.writeString(getConfigFile(), config.replaceFirst(",\\s*\"archive_id\" *: *\"[^\"]*\"", ""));
+        assertThat(getConfigFile()).content().doesNotContain("archive_id");
+
+        startArchiver();
+
+        assertThat(getConfigFile()).hasContent(config);
+    }
+
+    @Test
+    void archiveOfAnotherNetworkIsNotChanged() throws Exception {
+        startNetwork(1, SETTINGS);
+        stopArchiver();
+        List<Timeline> timelines = openReader().listTimelines();
+        cluster.close();
+        cluster = OriginCluster.start(directory.resolve("second"), OriginCluster.createSpec(1, SETTINGS, true));
+        LongAdder reportCount = new LongAdder();
+        restartWithAlteredState("origin-0", state -> {
+            reportCount.increment();
+            return state;
+        });
+        Files.delete(getConfigFile());
+        ArchiverConfig.createFile(
+                getConfigFile(),
+                cluster.adminConfig,
+                "archiver",
+                directory.resolve("archive"),
+                directory.resolve("key"));
+
+        archiver = Archiver.start(getConfigFile(), cluster.runtime);
+
+        awaitCondition(() -> reportCount.sum() >= 6);
+        assertThat(openReader().listTimelines()).isEqualTo(timelines);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {-30, 30})
+    void clockOfTheArchiverExpiresNothing(int offsetDays) throws Exception {
+        startNetwork(1, SETTINGS);
+        stopArchiver();
+        List<Base> bases = openReader().requireLatestTimeline().bases();
+        restartWithAlteredState("origin-0", state -> state);
+
+        archiver = Archiver.start(
+                getConfigFile(),
+                cluster.runtime.withClock(Clock.offset(Clock.systemUTC(), Duration.ofDays(offsetDays))));
+        for (int round = 0; round < 5; round++) {
+            waitUntilArchived("round " + round);
+        }
+
+        assertThat(backupCount.sum()).isZero();
+        assertThat(openReader().requireLatestTimeline().bases()).isEqualTo(bases);
+    }
+
+    @Test
+    void reportCannotCoverLaterVersions() throws Exception {
+        startNetwork(1, SETTINGS);
+        stopArchiver();
+
+        sendFalseReport(
+                JsonFiles.readFile(getConfigFile(), ArchiverConfig.class)
+                        .origin()
+                        .token(),
+                1_000_000_000);
+
+        awaitCondition(() -> cluster.nodes.get("origin-0").getStatus().archiveWarning() != null);
+    }
+
+    @Test
+    void progressEndsWithItsCredential() throws Exception {
+        startNetwork(1, SETTINGS);
+        stopArchiver();
+        cluster.admin.executeCommand(new OperatorCommand.RevokeCredential("archiver"));
+        var _ = cluster.admin.createCredential("archiver", Credential.Role.ARCHIVER);
+
+        // An operator's token may call the archiver's routes, but has no progress.
+        sendFalseReport(cluster.adminConfig.token(), 1_000_000_000);
+
+        awaitCondition(() -> cluster.sendGet("origin-0", "/metrics")
+                .getBodyText()
+                .contains("\nfinchpost_origin_archive_base_age_seconds NaN"));
+    }
+
     @Test
     void stoppedArchiverIsNoticedBesideASecondOneWithItsCredential() throws Exception {
         startNetwork(1, SETTINGS);
@@ -302,6 +409,7 @@ class ArchiverTest {
                         config.origin(),
                         directory.resolve("second-archive").toString(),
                         config.archiveKey(),
+                        null,
                         null));
         try (Archiver second = Archiver.start(secondFile, cluster.runtime)) {
             awaitCondition(() -> second.getRestorablePosition().index() > 0);
@@ -311,29 +419,54 @@ class ArchiverTest {
             assertThat(cluster.readCompany("origin-0", version)).containsEntry("review/7", "unarchived");
 
             assertThat(readArchivedLog()).doesNotContain("unarchived");
-            assertThrows(
-                    ConditionTimeoutException.class,
-                    () -> await().during(ArchiveTracker.TIMEOUT)
-                            .atMost(ArchiveTracker.TIMEOUT.multipliedBy(2))
-                            .until(() ->
-                                    cluster.nodes.get("origin-0").getStatus().archiveWarning() != null));
+            await().during(ArchiveTracker.TIMEOUT)
+                    .atMost(OriginCluster.TIMEOUT)
+                    .untilAsserted(() -> assertThat(
+                                    cluster.nodes.get("origin-0").getStatus().archiveWarning())
+                            .contains("several archives"));
         }
     }
 
-    /** An expected failure for docs/known-issues.md: it passes only while the archiver stores a forged entry. */
     @Test
     void entriesThatOnlyOneNodeReportsAreNotStored() throws Exception {
         startNetwork(3, SETTINGS);
         cluster.stopNode("origin-0");
-        HandlerDecorator forger = (route, handler) -> request -> handler.handle(request)
-                .thenApply(response -> route.path().equals("/v1/archive/log") && response.getStatus() == 200
-                        ? response.withBody(ForgedBatches.replaceContents(response.getBody(), "forged".getBytes(UTF_8)))
-                        : response);
+        LongAdder forgedCount = new LongAdder();
+        HandlerDecorator forger =
+                (route, handler) -> request -> handler.handle(request).thenApply(response -> {
+                    if (!route.path().equals("/v1/archive/log") || response.getStatus() != 200) {
+                        return response;
+                    }
+                    if (request.getParameter("digest") != null) {
+                        return response.withBody("forged".getBytes(UTF_8));
+                    }
+                    forgedCount.increment();
+                    return response.withBody(
+                            ForgedBatches.replaceContents(response.getBody(), "forged".getBytes(UTF_8)));
+                });
         cluster.nodes.put(
                 "origin-0",
                 OriginNode.start(cluster.readConfig("origin-0"), cluster.runtime.withHandlerDecorator(forger)));
+        cluster.awaitReady();
 
-        awaitCondition(() -> readArchivedLog().contains("forged"));
+        awaitCondition(() -> forgedCount.sum() > 0);
+        waitUntilArchived("genuine");
+
+        assertThat(readArchivedLog()).doesNotContain("forged");
+        assertThat(openReader().listTimelines()).hasSize(1);
+    }
+
+    @Test
+    void lastSurvivorSuppliesItsEntriesAlone() throws Exception {
+        startNetwork(3, SETTINGS);
+        stopArchiver();
+        writeReview("origin-0", "only on the survivor");
+        cluster.stopNode("origin-1");
+        cluster.stopNode("origin-2");
+
+        archiver = Archiver.start(getConfigFile(), cluster.runtime);
+
+        awaitCondition(() -> readArchivedLog().contains("only on the survivor"));
     }
 
     /** An expected failure for docs/known-issues.md: it passes only while its last assertion fails. */
@@ -410,13 +543,30 @@ class ArchiverTest {
                         .allMatch(node -> node.getStatus().archiveWarning() == null));
     }
 
-    /** Advances the archiver's clock to {@code offset} after the real time, and waits for the base that is then due. */
-    private void restartArchiverAfter(Duration offset) throws IOException {
-        stopArchiver();
+    /** Advances the signed time to {@code offset} after the real time, and waits for the base that is then due. */
+    private void restartOriginAfter(Duration offset) throws IOException {
         Base newest = openReader().requireLatestTimeline().bases().getLast();
-        archiver = Archiver.start(getConfigFile(), cluster.runtime.withClock(Clock.offset(Clock.systemUTC(), offset)));
+        cluster.stopNode("origin-0");
+        cluster.startNode("origin-0", offset);
+        cluster.awaitReady();
         awaitCondition(
                 () -> !openReader().requireLatestTimeline().bases().getLast().equals(newest));
+    }
+
+    private void waitUntilArchived(String text) {
+        writeReview("origin-0", text);
+        awaitCondition(() -> readArchivedLog().contains(text));
+    }
+
+    /** Reports {@code number} in every component of the progress. */
+    private void sendFalseReport(String token, long number) throws IOException {
+        String report = """
+                {"history_id": "%s", "known_version": 0, "trust_digest": "", "progress": {"copied_index": %d,
+                 "restorable": {"term": %<d, "index": %<d}, "base_millis": %<d, "purged_version": %<d}}
+                """.formatted(openReader().requireLatestTimeline().historyId(), number);
+        assertThat(cluster.sendPost("origin-0", "/v1/archive/progress", token, report.getBytes(UTF_8))
+                        .status())
+                .isEqualTo(200);
     }
 
     /** Mixes characters of one, two and three bytes, so that the store leaves the text's block uncompressed. */

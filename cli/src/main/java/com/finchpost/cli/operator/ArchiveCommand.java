@@ -50,6 +50,10 @@ public final class ArchiveCommand extends PrintingCommand {
                 .orElseThrow(() -> new IllegalArgumentException(offlineDirectory
                         + " does not exist; pass --archive-key FILE, which is created unless it exists"));
         ArchiverConfig.createFile(configFile, options.readConfig(), name, archiveDirectory, keyFile);
+        getOutput()
+                .printf(
+                        "The archive's directory is %s, on the archiver's host.%n",
+                        archiveDirectory.toAbsolutePath().normalize());
         getOutput().printf("Keep %s with the offline keys: a restore needs it.%n", keyFile);
         getOutput()
                 .printf("Move %s to the archiver's host, and run: finchpost archive run --config %1$s%n", configFile);
@@ -61,9 +65,10 @@ public final class ArchiveCommand extends PrintingCommand {
                     Path configFile)
             throws IOException, InterruptedException {
         NodeProcessGuards guards = NodeProcessGuards.installGuards();
-        guards.closeOnExit(Archiver.start(configFile, NodeRuntime.create(EventLoops.create(2))));
+        Archiver archiver = Archiver.start(configFile, NodeRuntime.create(EventLoops.create(2)));
+        guards.closeOnExit(archiver);
         guards.createOutputWriter()
                 .println("The archiver has started. 'finchpost origin status' shows when it is current.");
-        Thread.currentThread().join();
+        archiver.superviseLock();
     }
 }

@@ -2,7 +2,6 @@ package com.finchpost.cli.operator;
 
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNull;
-import static java.util.Objects.requireNonNullElse;
 
 import com.finchpost.cli.terminal.PrintingCommand;
 import com.finchpost.files.JsonFiles;
@@ -82,7 +81,7 @@ final class ArchiveVerifyCommand extends PrintingCommand implements Callable<Int
         }
         ArchiverConfig config = JsonFiles.readFile(configFile, ArchiverConfig.class);
         return ArchiveReader.open(
-                requireNonNullElse(archiveDirectory, config.resolveArchiveDirectory(configFile)),
+                archiveDirectory == null ? config.requireArchiveDirectory(configFile) : archiveDirectory,
                 keyOption.findKeyFile(List.of()).isPresent() ? keyOption.readKey(List.of()) : config.getKey());
     }
 }

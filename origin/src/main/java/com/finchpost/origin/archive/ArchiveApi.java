@@ -7,6 +7,7 @@ import com.finchpost.origin.state.StateHead;
 import com.finchpost.protocol.codec.Hash;
 import com.finchpost.protocol.version.SignedRoot;
 import com.google.common.collect.Comparators;
+import java.util.Collection;
 import java.util.List;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
@@ -15,6 +16,17 @@ import org.jspecify.annotations.Nullable;
 public final class ArchiveApi {
     static final String PROGRESS_PATH = "/v1/archive/progress";
     static final String LOG_PATH = "/v1/archive/log";
+
+    // Headers, because archivers and nodes of release 0.6.0 refuse unknown JSON members.
+
+    /** Of a report: the id of the archive that it describes. */
+    static final String ARCHIVE_ID_HEADER = "finchpost-archive-id";
+
+    /** Of the reply to a report: the signed time of the node's latest version. */
+    public static final String SIGNED_MILLIS_HEADER = "finchpost-signed-millis";
+
+    /** The content type of a range's digest. */
+    static final String DIGEST_TYPE = "text/plain";
 
     /** The status with which a node refuses a range that it has compacted. */
     static final int STATUS_COMPACTED = 410;
@@ -30,7 +42,7 @@ public final class ArchiveApi {
      *
      * @param copiedIndex the last entry in the archive; a node may compact its log up to it
      * @param restorable the last entry that a base and the log after it reproduce
-     * @param baseMillis when the newest base was started; 0 without one
+     * @param baseMillis the signed time of the newest base; 0 without one
      * @param purgedVersion the archive holds nothing that was removed through this version
      */
     public record Progress(long copiedIndex, LogPosition restorable, long baseMillis, long purgedVersion) {
@@ -42,6 +54,29 @@ public final class ArchiveApi {
                     Comparators.max(restorable, other.restorable),
                     Math.max(baseMillis, other.baseMillis),
                     Math.max(purgedVersion, other.purgedVersion));
+        }
+
+        /** Returns the part that a node can accept, whose state is {@code head} and whose log ends at {@code commitIndex}. */
+        Progress limitTo(StateHead head, long commitIndex) {
+            return new Progress(
+                    Math.min(copiedIndex, commitIndex),
+                    new LogPosition(
+                            Math.min(restorable.term(), head.position().term()),
+                            Math.min(restorable.index(), head.position().index())),
+                    Math.min(baseMillis, head.timestampMillis()),
+                    Math.min(purgedVersion, head.version()));
+        }
+
+        /** Returns, in each component, the highest value that {@code count} of the {@code reports} reach. */
+        static Progress selectRank(Collection<Progress> reports, int count) {
+            if (count == 0 || reports.size() < count) {
+                return NONE;
+            }
+            return new Progress(
+                    OriginGroup.selectRank(reports, Progress::copiedIndex, count),
+                    reports.stream().map(Progress::restorable).sorted().toList().get(reports.size() - count),
+                    OriginGroup.selectRank(reports, Progress::baseMillis, count),
+                    OriginGroup.selectRank(reports, Progress::purgedVersion, count));
         }
     }
 

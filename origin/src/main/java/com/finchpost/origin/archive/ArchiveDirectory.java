@@ -16,6 +16,7 @@ import java.util.Arrays;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.UUID;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -41,6 +42,28 @@ record ArchiveDirectory(Path path, ArchiveKey key) {
         return numbers;
     }
 
+    /** Returns whether the directory has any part of an archive. */
+    boolean containsArchive() throws IOException {
+        return Files.isDirectory(path)
+                && (Files.exists(path.resolve(CATALOG_NAME))
+                        || Files.exists(path.resolve(CATALOG_COPY_NAME))
+                        || !listDataFiles().isEmpty());
+    }
+
+    /** Throws unless the directory has the archive {@code expectedId}. It changes nothing. */
+    void checkIdentity(UUID expectedId) throws IOException {
+        String advice =
+                "; is its volume mounted? To change to another archive, revoke the archiver's credential and run 'finchpost archive init'";
+        if (!containsArchive()) {
+            throw new IOException("expected archive %s in %s, found none%s".formatted(expectedId, path, advice));
+        }
+        UUID actualId = decodeCatalog(CATALOG_NAME).archiveId();
+        if (!actualId.equals(expectedId)) {
+            throw new IOException(
+                    "expected archive %s in %s, found %s%s".formatted(expectedId, path, actualId, advice));
+        }
+    }
+
     FrameFile openFile(Catalog catalog, String fileName, OpenOption... options) throws IOException {
         return new FrameFile(path.resolve(fileName), catalog.archiveId(), key, options);
     }
@@ -56,17 +79,29 @@ record ArchiveDirectory(Path path, ArchiveKey key) {
 
     /** Returns the catalog, extended by the intact batches that follow it in the last segment. */
     Catalog readCatalog() throws IOException {
+        Catalog catalog = decodeCurrentCatalog(CATALOG_NAME);
+        return catalog.timelines().isEmpty() ? catalog : catalog.withLastTimeline(readTail(catalog));
+    }
+
+    /** Throws unless the catalog's copy could replace the catalog of {@code archiveId}. */
+    void checkCatalogCopy(UUID archiveId) throws IOException {
+        if (!decodeCurrentCatalog(CATALOG_COPY_NAME).archiveId().equals(archiveId)) {
+            throw new ArchiveDamageException(path.resolve(CATALOG_COPY_NAME) + " is of another archive");
+        }
+    }
+
+    private Catalog decodeCurrentCatalog(String fileName) throws IOException {
         // In this order, because a running archiver lists a file before it creates it.
         Map<String, Long> fileNumbers = listDataFiles();
-        Catalog catalog = decodeCatalog();
+        Catalog catalog = decodeCatalog(fileName);
         for (Map.Entry<String, Long> file : fileNumbers.entrySet()) {
             if (file.getValue() >= catalog.nextFileNumber()) {
                 throw new ArchiveDamageException(
-                        "%s is newer than the catalog beside it: the catalog is an outdated copy, or the file is of another archive"
-                                .formatted(path.resolve(file.getKey())));
+                        "%s is newer than the %s beside it: that is outdated, or the file is of another archive"
+                                .formatted(path.resolve(file.getKey()), fileName));
             }
         }
-        return catalog.timelines().isEmpty() ? catalog : catalog.withLastTimeline(readTail(catalog));
+        return catalog;
     }
 
     private Timeline readTail(Catalog catalog) throws IOException {
@@ -83,9 +118,9 @@ record ArchiveDirectory(Path path, ArchiveKey key) {
         return timeline;
     }
 
-    private Catalog decodeCatalog() throws IOException {
-        Path file = path.resolve(CATALOG_NAME);
-        String advice = Files.exists(path.resolve(CATALOG_COPY_NAME))
+    private Catalog decodeCatalog(String fileName) throws IOException {
+        Path file = path.resolve(fileName);
+        String advice = fileName.equals(CATALOG_NAME) && Files.exists(path.resolve(CATALOG_COPY_NAME))
                 ? "; copy " + CATALOG_COPY_NAME
                         + " over it, after which a truncation of the last segment goes unnoticed"
                 : "";

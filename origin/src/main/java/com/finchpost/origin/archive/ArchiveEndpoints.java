@@ -3,6 +3,7 @@ package com.finchpost.origin.archive;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.finchpost.consensus.CommittedEntry;
+import com.finchpost.consensus.LogStatus;
 import com.finchpost.consensus.Member;
 import com.finchpost.origin.apply.ReplicatedState;
 import com.finchpost.origin.control.Authenticator;
@@ -25,10 +26,11 @@ import java.io.IOException;
 import java.time.Duration;
 import java.time.InstantSource;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
+import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.Executor;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** An origin node's side of the archive: it serves the committed log, and learns from the archiver or its peers what is stored. */
@@ -39,7 +41,10 @@ public final class ArchiveEndpoints {
     private static final Duration PEER_POLL_LAG = Duration.ofMillis(500);
 
     private static final Duration PEER_TIMEOUT = Duration.ofSeconds(2);
-    private static final byte[] PEER_REQUEST = "archive".getBytes(UTF_8);
+
+    /** The archiver's token hash follows it, except from a node of release 0.6.0. */
+    private static final String PEER_REQUEST_PREFIX = "archive";
+
     private static final int MAX_REPORT_BYTES = 4096;
 
     private final ReplicatedState state;
@@ -50,9 +55,14 @@ public final class ArchiveEndpoints {
         this.tracker = tracker;
     }
 
-    /** The reply to such a request is the encoded {@link ArchiveTracker#getProgress}. */
     public static boolean isPeerRequest(byte[] request) {
-        return Arrays.equals(request, PEER_REQUEST);
+        return new String(request, UTF_8).startsWith(PEER_REQUEST_PREFIX);
+    }
+
+    /** Returns the encoded progress of the credential that {@code request} names. */
+    public static byte[] answerPeerRequest(byte[] request, ArchiveTracker tracker) {
+        String tokenHash = new String(request, UTF_8).substring(PEER_REQUEST_PREFIX.length());
+        return Json.encode(tokenHash.isEmpty() ? tracker.getProgress() : tracker.getProgress(tokenHash));
     }
 
     public void registerRoutes(Router router, Executor executor) {
@@ -84,12 +94,21 @@ public final class ArchiveEndpoints {
 
     /** Call it once per {@link #PEER_POLL_INTERVAL}. It does not wait, so a silent peer delays no other. */
     public void pollPeers() {
-        if (hasArchive() && tracker.measureLag().compareTo(PEER_POLL_LAG) > 0) {
-            for (Member member : state.log().getStatus().members()) {
-                var _ = state.log()
-                        .sendRequest(member.id(), PEER_REQUEST, PEER_TIMEOUT)
-                        .thenAccept(reply -> tracker.recordProgress(Json.decode(reply, ArchiveApi.Progress.class)));
-            }
+        String tokenHash = refreshCredential();
+        if (tokenHash == null || tracker.measureLag().compareTo(PEER_POLL_LAG) <= 0) {
+            return;
+        }
+        // A reply arrives on a thread that must not read the store.
+        StateHead head = state.requireStore().readHead();
+        LogStatus status = state.log().getStatus();
+        Set<String> memberIds = status.members().stream().map(Member::id).collect(Collectors.toSet());
+        for (String id : memberIds) {
+            var _ = state.log()
+                    .sendRequest(id, (PEER_REQUEST_PREFIX + tokenHash).getBytes(UTF_8), PEER_TIMEOUT)
+                    .thenApply(reply ->
+                            Json.decode(reply, ArchiveApi.Progress.class).limitTo(head, status.commitIndex()))
+                    .thenAccept(progress -> tracker.updateReports(
+                            tokenHash, reports -> reports.recordPeerReply(id, memberIds, progress)));
         }
     }
 
@@ -98,9 +117,13 @@ public final class ArchiveEndpoints {
         if (!hasArchive()) {
             return "the network has no archive, so a restore depends on the mirrors; see 'finchpost archive init'";
         }
-        return tracker.isBypassed()
-                ? "the archive is behind, and roots are released without it; see the archiver's log"
-                : null;
+        if (!tracker.isBypassed()) {
+            return null;
+        }
+        return "the archive is behind, and roots are released without it; "
+                + (tracker.getArchiveCount() > 1
+                        ? "several archives have reported with one credential, and all count until its token is replaced"
+                        : "see the archiver's log");
     }
 
     /** Returns the version through which the archive is purged; unlimited without an archive. */
@@ -109,30 +132,48 @@ public final class ArchiveEndpoints {
     }
 
     private boolean hasArchive() {
-        return state.machine().getControl().hasArchiver();
+        return refreshCredential() != null;
+    }
+
+    /** Returns the hash of the archiver's token, if there is one, and passes it to the tracker. */
+    private synchronized @Nullable String refreshCredential() {
+        String tokenHash = state.machine().getControl().credentials().values().stream()
+                .filter(credential -> credential.role() == Credential.Role.ARCHIVER)
+                .map(Credential::tokenHash)
+                .findFirst()
+                .orElse(null);
+        tracker.setCredential(tokenHash);
+        return tokenHash;
     }
 
     private Response exchangeProgress(Request request) {
         UUID historyId = authenticateRequest(request);
         ArchiveApi.Report report = JsonBodies.decodeRequest(request, ArchiveApi.Report.class);
-        if (historyId.equals(report.historyId())) {
-            tracker.recordProgress(report.progress());
-        }
         List<String> trustRoots = state.machine().getControl().keyEpochs().stream()
                 .map(KeyEpoch::trustRoot)
                 .toList();
         try (StoreSnapshot snapshot = state.requireStore().records().openSnapshot()) {
             StateHead head = StateHead.read(snapshot);
+            if (historyId.equals(report.historyId()) && hasArchive()) {
+                ArchiveApi.Progress progress =
+                        report.progress().limitTo(head, state.log().getStatus().commitIndex());
+                tracker.updateReports(
+                        Authenticator.requireTokenHash(request),
+                        reports -> reports.recordReport(request.getHeader(ArchiveApi.ARCHIVE_ID_HEADER), progress));
+            }
             return JsonBodies.createResponse(new ArchiveApi.NodeState(
-                    historyId,
-                    head.version(),
-                    head.position(),
-                    PurgeRequest.readVersion(snapshot),
-                    tracker.listSealsAfter(report.knownVersion()),
-                    state.machine().getControl().origins().values().stream()
-                            .map(DirectoryEntry::url)
-                            .toList(),
-                    ArchiveApi.digestTrustRoots(trustRoots).equals(report.trustDigest()) ? List.of() : trustRoots));
+                            historyId,
+                            head.version(),
+                            head.position(),
+                            PurgeRequest.readVersion(snapshot),
+                            tracker.listSealsAfter(report.knownVersion()),
+                            state.machine().getControl().origins().values().stream()
+                                    .map(DirectoryEntry::url)
+                                    .toList(),
+                            ArchiveApi.digestTrustRoots(trustRoots).equals(report.trustDigest())
+                                    ? List.of()
+                                    : trustRoots))
+                    .withHeader(ArchiveApi.SIGNED_MILLIS_HEADER, Long.toString(head.timestampMillis()));
         }
     }
 
@@ -147,8 +188,10 @@ public final class ArchiveEndpoints {
             throw new HttpException(
                     400, "expected 1 <= first <= last, found %d and %d".formatted(firstIndex, lastIndex));
         }
-        if (firstIndex > state.log().getStatus().commitIndex()) {
-            throw new HttpException(503, "this origin node has not committed log entry " + firstIndex);
+        boolean isDigest = "true".equals(request.getParameter("digest"));
+        long requiredIndex = isDigest ? lastIndex : firstIndex;
+        if (requiredIndex > state.log().getStatus().commitIndex()) {
+            throw new HttpException(503, "this origin node has not committed log entry " + requiredIndex);
         }
         String previousDigest = state.log()
                 .readCommittedEntry(firstIndex - 1)
@@ -168,7 +211,10 @@ public final class ArchiveEndpoints {
             throw new HttpException(
                     ArchiveApi.STATUS_COMPACTED, "this origin node has compacted log entry " + firstIndex);
         }
-        return Response.ofBinary(new LogBatch(previousDigest, entries).encode());
+        LogBatch batch = new LogBatch(previousDigest, entries);
+        return isDigest
+                ? Response.of(200, ArchiveApi.DIGEST_TYPE, batch.digestEntries())
+                : Response.ofBinary(batch.encode());
     }
 
     /** Returns this node's history. It needs no quorum, because the last versions before a loss of that must be archived too. */

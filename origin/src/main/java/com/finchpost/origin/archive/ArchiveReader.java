@@ -23,7 +23,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Reads an archive as it was when it was opened, also while its archiver runs. A method either delivers everything that the
- * catalog lists, or throws {@link ArchiveDamageException} after the intact part. Thread-safe.
+ * catalog lists, or throws {@link ArchiveDamageException} after the intact part, or {@link
+ * ArchiveChangedException} if the archiver has deleted a needed file meanwhile. Thread-safe.
  */
 public final class ArchiveReader {
     private static final Logger LOGGER = LoggerFactory.getLogger(ArchiveReader.class);
@@ -35,6 +36,11 @@ public final class ArchiveReader {
         OutputStream openOutput(String fileName) throws IOException;
     }
 
+    /** Reads from an archive, with no effect that prevents a repetition after {@link ArchiveChangedException}. */
+    public interface ReadOperation<T> {
+        T readArchive(ArchiveReader archive) throws IOException;
+    }
+
     private ArchiveReader(ArchiveDirectory directory) throws IOException {
         this.directory = directory;
         catalog = directory.readCatalog();
@@ -43,6 +49,17 @@ public final class ArchiveReader {
     public static ArchiveReader open(Path directory, ArchiveKey key) throws IOException {
         checkArgument(Files.isDirectory(directory), "the archive directory %s does not exist", directory);
         return new ArchiveReader(new ArchiveDirectory(directory, key));
+    }
+
+    /** Runs {@code operation}, and repeats it on the current catalog whenever the archiver has deleted a file that it needs. */
+    public <T> T readWithRetry(ReadOperation<T> operation) throws IOException {
+        for (ArchiveReader reader = this; ; reader = new ArchiveReader(directory)) {
+            try {
+                return operation.readArchive(reader);
+            } catch (ArchiveChangedException _) {
+                LOGGER.info("The archiver has deleted old files of {}; starting over", directory.path());
+            }
+        }
     }
 
     /** Returns the timelines, oldest first. */
@@ -103,9 +120,14 @@ public final class ArchiveReader {
         readBase(base, name -> Files.newOutputStream(targetDirectory.resolve(name), StandardOpenOption.CREATE_NEW));
     }
 
-    /** Reads every base and segment, and describes each that is damaged. */
+    /** Reads every base and segment and the catalog's copy, and describes each that is damaged. */
     public List<String> listDamage() throws IOException {
         List<String> problems = new ArrayList<>();
+        try {
+            directory.checkCatalogCopy(catalog.archiveId());
+        } catch (ArchiveDamageException e) {
+            problems.add(e.getMessage() + "; the archiver rewrites the catalog's copy when it starts");
+        }
         for (Timeline timeline : listTimelines()) {
             for (Base base : timeline.bases()) {
                 try {
@@ -186,6 +208,9 @@ public final class ArchiveReader {
         try {
             return directory.openFile(catalog, fileName, StandardOpenOption.READ);
         } catch (NoSuchFileException e) {
+            if (!directory.readCatalog().listFileNames().contains(fileName)) {
+                throw new ArchiveChangedException(directory.path().resolve(fileName));
+            }
             throw createDamageError(fileName, content, new IOException("the file is missing", e));
         }
     }

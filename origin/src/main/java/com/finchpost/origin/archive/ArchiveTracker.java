@@ -7,7 +7,9 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -23,7 +25,11 @@ public final class ArchiveTracker {
 
     private final Ticker ticker;
     private final Deque<TimedSeal> recentSeals = new ArrayDeque<>();
-    private ArchiveApi.Progress progress = ArchiveApi.Progress.NONE;
+
+    /** The archiver's credential, to which {@code reports} belongs. */
+    private @Nullable String tokenHash;
+
+    private ReportedProgress reports = new ReportedProgress();
 
     /** The last position whose root was released without being archived. */
     private LogPosition bypassedPosition = LogPosition.INITIAL;
@@ -48,12 +54,32 @@ public final class ArchiveTracker {
         }
     }
 
-    synchronized void recordProgress(ArchiveApi.Progress reported) {
-        progress = progress.mergeWith(reported);
+    /** Forgets all progress if the archiver's credential has changed. {@code newTokenHash} is null without one. */
+    synchronized void setCredential(@Nullable String newTokenHash) {
+        if (!Objects.equals(tokenHash, newTokenHash)) {
+            tokenHash = newTokenHash;
+            reports = new ReportedProgress();
+        }
+    }
+
+    /** Applies {@code update} only if {@code reporterHash} is of the archiver's current credential. */
+    synchronized void updateReports(String reporterHash, Consumer<ReportedProgress> update) {
+        if (reporterHash.equals(tokenHash)) {
+            update.accept(reports);
+        }
     }
 
     public synchronized ArchiveApi.Progress getProgress() {
-        return progress;
+        return reports.getProgress();
+    }
+
+    /** Returns no progress unless {@code reporterHash} is of the archiver's current credential. */
+    synchronized ArchiveApi.Progress getProgress(String reporterHash) {
+        return reporterHash.equals(tokenHash) ? getProgress() : ArchiveApi.Progress.NONE;
+    }
+
+    synchronized int getArchiveCount() {
+        return reports.getArchiveCount();
     }
 
     /**
@@ -104,6 +130,7 @@ public final class ArchiveTracker {
 
     /** The term counts too, because an override of the vote gate can reuse indexes. */
     private boolean isArchived(LogPosition position) {
+        ArchiveApi.Progress progress = getProgress();
         return !progress.restorable().isBefore(position)
                 && progress.restorable().index() >= position.index();
     }

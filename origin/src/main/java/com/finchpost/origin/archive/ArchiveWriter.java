@@ -10,7 +10,6 @@ import com.google.common.collect.Sets;
 import com.google.common.io.MoreFiles;
 import java.io.IOException;
 import java.io.InputStream;
-import java.nio.channels.FileChannel;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -20,25 +19,32 @@ import java.util.List;
 import java.util.Set;
 import java.util.UUID;
 import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Changes an archive, which it locks against other writers. A change is durable when its method returns. After an exception
  * or a crash it is absent or complete, and can be repeated. Thread-safe; storing a base does not delay appends.
+ *
+ * <p>Files are addressed by path, so every write and deletion first checks that the path still leads to the locked directory.
  */
 public final class ArchiveWriter implements AutoCloseable {
+    private static final Logger LOGGER = LoggerFactory.getLogger(ArchiveWriter.class);
     private static final long MAX_SEGMENT_BYTES = 256L << 20;
 
     private final ArchiveDirectory directory;
-    private final FileChannel lockFile;
+    private final ArchiveLock lock;
 
     /** Written only under this object's lock. */
     private volatile Catalog catalog;
 
-    private ArchiveWriter(ArchiveDirectory directory, FileChannel lockFile) throws IOException {
+    /** False from the start, because the copy can be damaged or outdated. Guarded by this object's lock. */
+    private boolean isCopyCurrent;
+
+    private ArchiveWriter(ArchiveDirectory directory, ArchiveLock lock) throws IOException {
         this.directory = directory;
-        this.lockFile = lockFile;
-        boolean isNew = !Files.exists(directory.path().resolve(ArchiveDirectory.CATALOG_NAME))
-                && directory.listDataFiles().isEmpty();
+        this.lock = lock;
+        boolean isNew = !directory.containsArchive();
         catalog = isNew ? new Catalog(UUID.randomUUID(), 1, List.of(), List.of()) : directory.readCatalog();
         // First, because a partial base can have filled the disk.
         deleteFiles(Sets.difference(directory.listDataFiles().keySet(), catalog.listFileNames()));
@@ -50,25 +56,33 @@ public final class ArchiveWriter implements AutoCloseable {
         }
         if (isNew) {
             commitStructure(catalog);
+            LOGGER.info("Created the new archive {} in {}", catalog.archiveId(), directory.path());
         }
         // A killed writer can have left the last batch and catalog in the page cache alone.
-        DurableFiles.syncTree(directory.path());
+        for (String fileName : directory.listDataFiles().keySet()) {
+            DurableFiles.syncPath(directory.path().resolve(fileName));
+        }
+        DurableFiles.syncPath(directory.path());
     }
 
     /** Opens the archive in {@code directory}, or creates one if the directory holds no part of one. */
     public static ArchiveWriter open(Path directory, ArchiveKey key) throws IOException {
         DurableFiles.createDirectories(directory);
-        FileChannel lockFile =
-                FileChannel.open(directory.resolve("lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+        ArchiveLock lock = new ArchiveLock(directory);
         try {
-            if (lockFile.tryLock() == null) {
-                throw new IOException("the archive " + directory + " is in use by another archiver");
-            }
-            return new ArchiveWriter(new ArchiveDirectory(directory, key), lockFile);
+            return new ArchiveWriter(new ArchiveDirectory(directory, key), lock);
         } catch (IOException | RuntimeException e) {
-            lockFile.close();
+            lock.close();
             throw e;
         }
+    }
+
+    UUID getArchiveId() {
+        return catalog.archiveId();
+    }
+
+    ArchiveLock getLock() {
+        return lock;
     }
 
     /** Returns the timelines, oldest first. */
@@ -101,6 +115,7 @@ public final class ArchiveWriter implements AutoCloseable {
         }
         Segment segment = getLastSegment();
         Timeline extended;
+        lock.checkHeld();
         try (FrameFile file = directory.openFile(
                 catalog, segment.getFileName(), StandardOpenOption.CREATE, StandardOpenOption.WRITE)) {
             checkArgument(
@@ -117,7 +132,7 @@ public final class ArchiveWriter implements AutoCloseable {
             DurableFiles.syncPath(directory.path());
         }
         Catalog updated = catalog.withLastTimeline(extended);
-        directory.writeCatalog(ArchiveDirectory.CATALOG_NAME, updated);
+        writeCatalog(ArchiveDirectory.CATALOG_NAME, updated);
         catalog = updated;
     }
 
@@ -161,7 +176,7 @@ public final class ArchiveWriter implements AutoCloseable {
         }
     }
 
-    /** Deletes every base before {@code oldest}, and every segment that only those need. */
+    /** Deletes every base before {@code oldest}, and every segment that only those need. It needs no free space. */
     public synchronized void deleteBefore(Base oldest) throws IOException {
         List<Timeline> kept = new ArrayList<>(listTimelines().stream()
                 .dropWhile(timeline -> !timeline.bases().contains(oldest))
@@ -175,14 +190,33 @@ public final class ArchiveWriter implements AutoCloseable {
                         && !segment.equals(first.segments().getLast()))
                 .toList();
         kept.set(0, first.withBases(bases).withSegments(segments));
-        if (!kept.equals(listTimelines())) {
-            commitStructure(catalog.withTimelines(kept));
-        }
+        Catalog updated = catalog.withTimelines(kept);
         // Also what an earlier, failed call has left. A base that is being stored has a higher number.
-        deleteFiles(Sets.difference(
-                Maps.filterValues(directory.listDataFiles(), number -> number < oldest.fileNumber())
-                        .keySet(),
-                catalog.listFileNames()));
+        Set<String> obsoleteNames = Sets.difference(
+                Sets.union(
+                        catalog.listFileNames(),
+                        Maps.filterValues(directory.listDataFiles(), number -> number < oldest.fileNumber())
+                                .keySet()),
+                updated.listFileNames());
+        if (!updated.equals(catalog)) {
+            try {
+                commitStructure(updated);
+            } catch (IOException _) {
+                // A full disk has space for the catalog only after the deletion. Any later write completes the change.
+                catalog = updated;
+                isCopyCurrent = false;
+                deleteFiles(obsoleteNames);
+                commitStructure(updated);
+            }
+        }
+        deleteFiles(obsoleteNames);
+    }
+
+    /** Rewrites the catalog and its copy, if the copy is missing or may be outdated. */
+    synchronized void repairCatalogCopy() throws IOException {
+        if (!isCopyCurrent || !Files.exists(directory.path().resolve(ArchiveDirectory.CATALOG_COPY_NAME))) {
+            commitStructure(catalog);
+        }
     }
 
     /** Returns whether the newest base of {@code timeline} and every later segment have their listed sizes. */
@@ -199,7 +233,7 @@ public final class ArchiveWriter implements AutoCloseable {
 
     @Override
     public void close() throws IOException {
-        lockFile.close();
+        lock.close();
     }
 
     private Segment getLastSegment() {
@@ -230,6 +264,7 @@ public final class ArchiveWriter implements AutoCloseable {
         for (Path file : MoreFiles.listFiles(backupDirectory)) {
             files.add(new BaseContents.StoredFile(file.getFileName().toString(), Files.size(file)));
         }
+        lock.checkHeld();
         try (FrameFile output =
                 directory.openFile(catalog, fileName, StandardOpenOption.CREATE_NEW, StandardOpenOption.WRITE)) {
             output.writeFrame(Json.encode(new BaseContents(files)));
@@ -250,14 +285,26 @@ public final class ArchiveWriter implements AutoCloseable {
 
     /** The copy comes last, so it never lists what the catalog lacks. */
     private void commitStructure(Catalog updated) throws IOException {
-        directory.writeCatalog(ArchiveDirectory.CATALOG_NAME, updated);
+        writeCatalog(ArchiveDirectory.CATALOG_NAME, updated);
         catalog = updated;
-        directory.writeCatalog(ArchiveDirectory.CATALOG_COPY_NAME, updated);
+        isCopyCurrent = false;
+        writeCatalog(ArchiveDirectory.CATALOG_COPY_NAME, updated);
+        isCopyCurrent = true;
+    }
+
+    private void writeCatalog(String fileName, Catalog updated) throws IOException {
+        lock.checkHeld();
+        directory.writeCatalog(fileName, updated);
     }
 
     private void deleteFiles(Set<String> fileNames) throws IOException {
         for (String fileName : fileNames) {
-            DurableFiles.deleteRecursively(directory.path().resolve(fileName));
+            lock.checkHeld();
+            Path file = directory.path().resolve(fileName);
+            if (Files.exists(file)) {
+                DurableFiles.deleteRecursively(file);
+                LOGGER.info("Deleted {}", file);
+            }
         }
     }
 

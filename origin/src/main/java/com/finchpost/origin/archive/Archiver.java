@@ -12,10 +12,13 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
-import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
-/** The process that fills an archive. Every failure is retried, and reaches the operator as the origin's archive lag. */
+/** The process that fills an archive. Every failure but the loss of its lock is retried, and reaches the operator as the origin's archive lag. */
 public final class Archiver implements AutoCloseable {
+    private static final Logger LOGGER = LoggerFactory.getLogger(Archiver.class);
+    private static final Duration LOCK_CHECK_INTERVAL = Duration.ofSeconds(1);
     private static final Duration MAX_LOG_RETRY_DELAY = Duration.ofSeconds(1);
     private static final Duration MAX_BASE_RETRY_DELAY = Duration.ofMinutes(5);
     private static final Duration MEMBERS_SAVE_INTERVAL = Duration.ofSeconds(1);
@@ -23,8 +26,7 @@ public final class Archiver implements AutoCloseable {
     private final Closer resources;
     private final ArchiveWriter writer;
 
-    /** Null during the construction, when the first reports can already be sent. */
-    private volatile @Nullable BaseScheduler scheduler;
+    private final BaseCleaner cleaner;
 
     /** The origin nodes in the configuration file. Used only by the thread that calls {@link #saveMembers}. */
     private Set<String> savedUrls;
@@ -32,8 +34,18 @@ public final class Archiver implements AutoCloseable {
     private Archiver(Path configFile, NodeRuntime runtime, Closer resources) throws IOException {
         this.resources = resources;
         ArchiverConfig config = JsonFiles.readFile(configFile, ArchiverConfig.class);
-        writer = ArchiveWriter.open(config.resolveArchiveDirectory(configFile), config.getKey());
+        Path directory = config.requireArchiveDirectory(configFile);
+        writer = ArchiveWriter.open(directory, config.getKey());
         resources.register(writer::close);
+        if (config.archiveId() == null) {
+            config.saveArchiveId(configFile, writer.getArchiveId());
+        } else {
+            // A volume can have been mounted between the first check and the lock.
+            var _ = config.requireArchiveDirectory(configFile);
+            writer.getLock().checkHeld();
+        }
+        LOGGER.info("Archiving to {}", directory);
+        cleaner = new BaseCleaner(directory, writer);
         // A killed archiver can have left an unencrypted base.
         StagingDirectory.deleteAbandonedDirectories(configFile.toAbsolutePath().resolveSibling("."));
         HttpTransport reportTransport =
@@ -43,10 +55,11 @@ public final class Archiver implements AutoCloseable {
                 runtime.createTransport(config.origin().caCertificate(), AddressPolicy.ALLOW_PRIVATE);
         resources.register(logTransport::close);
         OriginGroup group = new OriginGroup(
-                new OriginGroup.Context(config.origin(), reportTransport, logTransport, this::createReport));
+                new OriginGroup.Context(config.origin(), reportTransport, logTransport, writer, this::createReport));
         resources.register(group::close);
-        BaseScheduler bases = new BaseScheduler(config, configFile, group, writer, runtime.getClock());
-        scheduler = bases;
+        BaseScheduler bases = new BaseScheduler(config, configFile, group, writer, cleaner);
+        resources.register(
+                new RetryLoop("delete old bases", MAX_LOG_RETRY_DELAY, () -> cleaner.deleteOldBases(group))::close);
         resources.register(
                 new RetryLoop("copy the log", MAX_LOG_RETRY_DELAY, new LogCopier(group, writer)::copyEntries)::close);
         resources.register(new RetryLoop("take a base backup", MAX_BASE_RETRY_DELAY, bases::maintainBases)::close);
@@ -71,6 +84,14 @@ public final class Archiver implements AutoCloseable {
         return createReport().progress().restorable();
     }
 
+    /** Blocks while this is the directory's only writer, and then throws. A restart finds out which archive is there. */
+    public void superviseLock() throws IOException, InterruptedException {
+        while (true) {
+            writer.getLock().checkHeld();
+            Thread.sleep(LOCK_CHECK_INTERVAL);
+        }
+    }
+
     @Override
     public void close() throws IOException {
         resources.close();
@@ -88,9 +109,8 @@ public final class Archiver implements AutoCloseable {
 
     private ArchiveApi.Report createReport() {
         List<Timeline> timelines = writer.listTimelines();
-        BaseScheduler bases = scheduler;
         String trustDigest = ArchiveApi.digestTrustRoots(writer.listTrustRoots());
-        if (timelines.isEmpty() || bases == null) {
+        if (timelines.isEmpty()) {
             return new ArchiveApi.Report(null, ArchiveApi.Progress.NONE, 0, trustDigest);
         }
         Timeline timeline = timelines.getLast();
@@ -100,8 +120,8 @@ public final class Archiver implements AutoCloseable {
                 new ArchiveApi.Progress(
                         timeline.getLastIndex(),
                         isComplete ? timeline.getLastPosition() : LogPosition.INITIAL,
-                        isComplete ? timeline.bases().getLast().cutoff().timeMillis() : 0,
-                        bases.getPurgedVersion()),
+                        isComplete ? timeline.bases().getLast().timestampMillis() : 0,
+                        cleaner.getPurgedVersion()),
                 0,
                 trustDigest);
     }

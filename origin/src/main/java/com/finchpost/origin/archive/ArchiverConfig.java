@@ -13,12 +13,15 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.UUID;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The contents of {@code archiver.json}. The file is owner-only, and a relative {@code archiveDirectory} starts beside it.
  *
  * @param origin the origin nodes, and the archiver's token
+ * @param archiveId the archive that the directory must have; null until the first start, which may create one
  * @param baseIntervalSeconds the time between base backups; one day if null
  */
 public record ArchiverConfig(
@@ -26,6 +29,7 @@ public record ArchiverConfig(
         AdminConfig origin,
         String archiveDirectory,
         String archiveKey,
+        @Nullable UUID archiveId,
         @Nullable Long baseIntervalSeconds) {
     public static final int FORMAT = 1;
 
@@ -33,6 +37,9 @@ public record ArchiverConfig(
 
     /** Leaves a day for the download within {@link BaseRetention#MAX_AGE}. */
     private static final Duration MAX_BASE_INTERVAL = Duration.ofDays(3);
+
+    /** The start of a URL, of an SSH destination, or of a home directory that no shell has expanded. */
+    private static final Pattern NON_LOCAL_PREFIX = Pattern.compile("~|[^/]*:");
 
     public ArchiverConfig {
         ConfigFormat.checkFormat(format, FORMAT);
@@ -54,10 +61,15 @@ public record ArchiverConfig(
             Path configFile, AdminConfig operator, String credentialName, Path archiveDirectory, Path keyFile)
             throws IOException, InterruptedException {
         checkArgument(!Files.exists(configFile), "%s already exists", configFile);
+        checkLocalPath(archiveDirectory.toString());
         checkOutside(archiveDirectory, configFile);
         checkOutside(archiveDirectory, keyFile);
+        // The directory can be on another host, so only the archiver can create the archive.
+        UUID archiveId = null;
         if (Files.exists(archiveDirectory.resolve(ArchiveDirectory.CATALOG_NAME))) {
-            var _ = ArchiveReader.open(archiveDirectory, ArchiveKey.readFile(keyFile));
+            archiveId = new ArchiveDirectory(archiveDirectory, ArchiveKey.readFile(keyFile))
+                    .readCatalog()
+                    .archiveId();
         } else if (!Files.exists(keyFile)) {
             ArchiveKey.generate().writeFile(keyFile);
         }
@@ -73,6 +85,7 @@ public record ArchiverConfig(
                             origin,
                             archiveDirectory.toAbsolutePath().normalize().toString(),
                             hexKey,
+                            archiveId,
                             null));
         }
     }
@@ -88,16 +101,32 @@ public record ArchiverConfig(
         JsonFiles.writePrivateFile(
                 configFile,
                 new ArchiverConfig(
-                        FORMAT, origin, config.archiveDirectory(), config.archiveKey(), config.baseIntervalSeconds()));
+                        FORMAT,
+                        origin,
+                        config.archiveDirectory(),
+                        config.archiveKey(),
+                        config.archiveId(),
+                        config.baseIntervalSeconds()));
+    }
+
+    /** Binds {@code configFile}, whose contents this is, to the archive {@code id}. */
+    void saveArchiveId(Path configFile, UUID id) throws IOException {
+        JsonFiles.writePrivateFile(
+                configFile, new ArchiverConfig(FORMAT, origin, archiveDirectory, archiveKey, id, baseIntervalSeconds));
     }
 
     public ArchiveKey getKey() {
         return ArchiveKey.parseHex(archiveKey);
     }
 
-    public Path resolveArchiveDirectory(Path configFile) {
-        Path directory = configFile.resolveSibling(archiveDirectory);
+    /** Returns the archive's directory, after checking that it has the archive {@code archiveId}, if that is set. */
+    public Path requireArchiveDirectory(Path configFile) throws IOException {
+        checkLocalPath(archiveDirectory);
+        Path directory = configFile.toAbsolutePath().resolveSibling(archiveDirectory);
         checkOutside(directory, configFile);
+        if (archiveId != null) {
+            new ArchiveDirectory(directory, getKey()).checkIdentity(archiveId);
+        }
         return directory;
     }
 
@@ -108,6 +137,13 @@ public record ArchiverConfig(
     @Override
     public String toString() {
         return "ArchiverConfig[" + archiveDirectory + "]";
+    }
+
+    private static void checkLocalPath(String directory) {
+        checkArgument(
+                !NON_LOCAL_PREFIX.matcher(directory).lookingAt(),
+                "the archive must be a local or mounted directory, but '%s' starts like a URL, a remote path or an unexpanded '~'; use an absolute path",
+                directory);
     }
 
     private static void checkOutside(Path archiveDirectory, Path file) {

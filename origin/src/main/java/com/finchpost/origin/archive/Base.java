@@ -6,7 +6,7 @@ package com.finchpost.origin.archive;
  * @param cutoff what neither this base nor the segments that follow it hold any more
  */
 public record Base(long fileNumber, long byteCount, long index, long version, long timestampMillis, Cutoff cutoff) {
-    /** Covers the text that was removed through {@code version}, which was current at the archiver's {@code timeMillis}. */
+    /** Covers the text that was removed through {@code version}, which was current at the origin's {@code timeMillis}. */
     public record Cutoff(long version, long timeMillis) {}
 
     public String getFileName() {

@@ -15,22 +15,18 @@ import com.finchpost.store.StoreSnapshot;
 import com.finchpost.store.engine.ManifestCheck;
 import com.google.common.base.Stopwatch;
 import java.io.IOException;
-import java.nio.file.FileStore;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.time.InstantSource;
 import java.util.List;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicBoolean;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Takes a base backup when one is due, and then deletes what {@link BaseRetention} no longer keeps. */
+/** Takes a base backup when one is due by the origin's signed time, or for a purge. */
 final class BaseScheduler {
     private static final Logger LOGGER = LoggerFactory.getLogger(BaseScheduler.class);
     private static final Duration POLL_INTERVAL = Duration.ofMillis(200);
@@ -38,52 +34,38 @@ final class BaseScheduler {
 
     private static final Duration SOURCE_TIMEOUT = Duration.ofSeconds(15);
 
-    /** This fraction of a base's size stays free for the log. */
-    private static final int RESERVE_DIVISOR = 4;
-
     private final ArchiverConfig config;
-    private final Path archiveDirectory;
     private final Path workDirectory;
     private final OriginGroup group;
     private final ArchiveWriter writer;
-    private final InstantSource clock;
-    private volatile long purgedVersion;
+    private final BaseCleaner cleaner;
 
     // Used only by the thread that calls maintainBases.
-    private @Nullable Base oldestKept;
     private int attemptCount;
 
     BaseScheduler(
-            ArchiverConfig config, Path configFile, OriginGroup group, ArchiveWriter writer, InstantSource clock) {
+            ArchiverConfig config, Path configFile, OriginGroup group, ArchiveWriter writer, BaseCleaner cleaner) {
         this.config = config;
         this.group = group;
         this.writer = writer;
-        this.clock = clock;
-        archiveDirectory = config.resolveArchiveDirectory(configFile);
+        this.cleaner = cleaner;
         workDirectory = configFile.toAbsolutePath().resolveSibling(".");
-    }
-
-    long getPurgedVersion() {
-        return purgedVersion;
     }
 
     /** Does what is due, or else waits briefly. */
     void maintainBases() throws IOException, InterruptedException {
         OriginGroup.Majority majority = group.findMajority().orElse(null);
-        long nowMillis = clock.millis();
         if (majority != null
                 && !writer.listTimelines().isEmpty()
                 && getTimeline().historyId().equals(majority.historyId())) {
             Timeline timeline = getTimeline();
-            boolean isComplete = writer.isComplete(timeline);
-            if (isComplete) {
-                deleteExpiredBases(majority.purgeVersion(), nowMillis);
-                var _ = freeSpace(timeline.bases().getLast().byteCount() / RESERVE_DIVISOR);
-            }
-            if (!isComplete
+            if (!writer.isComplete(timeline)
                     || !BaseRetention.isCurrent(
-                            timeline.bases().getLast(), majority.purgeVersion(), nowMillis, config.getBaseInterval())) {
-                takeBase(majority, new Base.Cutoff(majority.version(), nowMillis));
+                            timeline.bases().getLast(),
+                            majority.purgeVersion(),
+                            majority.signedMillis(),
+                            config.getBaseInterval())) {
+                takeBase(majority, new Base.Cutoff(majority.version(), majority.signedMillis()));
             }
         }
         Thread.sleep(POLL_INTERVAL);
@@ -91,16 +73,6 @@ final class BaseScheduler {
 
     private Timeline getTimeline() {
         return writer.listTimelines().getLast();
-    }
-
-    private void deleteExpiredBases(long purgeVersion, long nowMillis) throws IOException {
-        Base oldest = BaseRetention.findOldestKept(writer.listTimelines(), purgeVersion, nowMillis)
-                .orElse(null);
-        if (oldest != null && !oldest.equals(oldestKept)) {
-            writer.deleteBefore(oldest);
-            oldestKept = oldest;
-            purgedVersion = oldest.cutoff().version();
-        }
     }
 
     private void takeBase(OriginGroup.Majority majority, Base.Cutoff cutoff) throws IOException, InterruptedException {
@@ -125,11 +97,7 @@ final class BaseScheduler {
             if (head.position().index() < timeline.getLastIndex() || head.version() < cutoff.version()) {
                 throw new IOException("the backup from %s has the outdated version %d".formatted(url, head.version()));
             }
-            long byteCount = DiskUsage.measureBytes(backup);
-            if (!freeSpace(byteCount + byteCount / RESERVE_DIVISOR)) {
-                throw new IOException(
-                        "%s lacks the space for a base backup of %d bytes".formatted(archiveDirectory, byteCount));
-            }
+            cleaner.requireSpaceForBase(DiskUsage.measureBytes(backup));
             writer.addBase(timeline, backup, head, cutoff);
             LOGGER.info("Archived a base backup of version {} from {}", head.version(), url);
         }
@@ -194,25 +162,5 @@ final class BaseScheduler {
             Thread.sleep(POLL_INTERVAL);
         }
         return head;
-    }
-
-    /** Deletes the oldest bases, but never the newest, until {@code byteCount} bytes are free. Returns whether they are. */
-    private boolean freeSpace(long byteCount) throws IOException {
-        FileStore disk = Files.getFileStore(archiveDirectory);
-        List<Base> bases = writer.listTimelines().stream()
-                .flatMap(timeline -> timeline.bases().stream())
-                .toList();
-        for (int index = 1; index < bases.size() && disk.getUsableSpace() < byteCount; index++) {
-            Base next = bases.get(index);
-            // Only a later base that can be restored replaces one.
-            if (writer.listTimelines().stream()
-                    .dropWhile(timeline -> !timeline.bases().contains(next))
-                    .anyMatch(writer::isComplete)) {
-                LOGGER.warn(
-                        "{} is nearly full; deleting the history before version {}", archiveDirectory, next.version());
-                writer.deleteBefore(next);
-            }
-        }
-        return disk.getUsableSpace() >= byteCount;
     }
 }

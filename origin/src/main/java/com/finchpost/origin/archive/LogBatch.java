@@ -1,6 +1,7 @@
 package com.finchpost.origin.archive;
 
 import static com.google.common.base.Preconditions.checkArgument;
+import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.finchpost.consensus.CommittedEntry;
 import com.finchpost.consensus.LogPosition;
@@ -41,6 +42,13 @@ public record LogBatch(@Nullable String previousDigest, List<CommittedEntry> ent
     static long measureEntry(CommittedEntry entry) {
         byte[] content = entry.content();
         return 2L * Long.BYTES + (content == null ? 0 : content.length);
+    }
+
+    /** Covers the position and content of every entry. */
+    byte[] digestEntries() {
+        ByteWriter writer = new ByteWriter().writeLong(getFirstIndex());
+        entries.forEach(entry -> writeEntry(writer, entry));
+        return writer.digestBytes().toString().getBytes(UTF_8);
     }
 
     long getFirstIndex() {

@@ -24,7 +24,7 @@ import java.util.concurrent.TimeoutException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Appends the entries of each new version to the archive, from whichever node has them. Not thread-safe. */
+/** Appends the entries of each new version to the archive, from whichever node has them, once {@link BatchVerifier} accepts them. Not thread-safe. */
 final class LogCopier {
     private static final Logger LOGGER = LoggerFactory.getLogger(LogCopier.class);
     private static final Duration POLL_INTERVAL = Duration.ofMillis(20);
@@ -43,6 +43,7 @@ final class LogCopier {
 
     private final OriginGroup group;
     private final ArchiveWriter writer;
+    private final BatchVerifier verifier;
 
     /** The nodes that cannot continue the timeline from its current end. */
     private final Set<String> refusingUrls = new HashSet<>();
@@ -50,11 +51,14 @@ final class LogCopier {
     private final Map<String, Long> penaltyEndNanos = new HashMap<>();
     private long rangeEntryCount = 1000;
 
-    private record Range(long lastIndex, CompletableFuture<HttpResponse> response) {}
+    private record Range(OriginLink link, long lastIndex, CompletableFuture<HttpResponse> response) {}
+
+    private record ReceivedBatch(OriginLink source, LogBatch batch) {}
 
     LogCopier(OriginGroup group, ArchiveWriter writer) {
         this.group = group;
         this.writer = writer;
+        verifier = new BatchVerifier(group);
     }
 
     /** Copies what one node has beyond the archive, or else waits briefly. */
@@ -112,17 +116,27 @@ final class LogCopier {
                 refusingUrls.add(observation.link().getUrl());
             }
         }
+        // A node that has failed does not delay the others with entries that only it reports.
+        boolean isCurrent = group.findMajority()
+                .filter(majority -> majority.index() <= last.index())
+                .isPresent();
         return observations.stream()
+                .filter(observation -> !isCurrent || measurePenaltyNanos(observation.link()) == 0)
                 .filter(observation -> observation.state().position().index() > last.index()
                         && !refusingUrls.contains(observation.link().getUrl()))
-                .max(Comparator.comparing((OriginLink.Observation observation) -> isHealthy(observation.link()))
+                .max(Comparator.comparing((OriginLink.Observation observation) -> isResponsive(observation.link()))
+                        .thenComparingLong(observation -> -measurePenaltyNanos(observation.link()))
                         .thenComparing(observation -> observation.state().position())
                         .thenComparingLong(OriginLink.Observation::nanos));
     }
 
     private boolean isHealthy(OriginLink link) {
-        long nowNanos = System.nanoTime();
-        return isResponsive(link) && penaltyEndNanos.getOrDefault(link.getUrl(), nowNanos) - nowNanos <= 0;
+        return isResponsive(link) && measurePenaltyNanos(link) == 0;
+    }
+
+    private long measurePenaltyNanos(OriginLink link) {
+        Long endNanos = penaltyEndNanos.get(link.getUrl());
+        return endNanos == null ? 0 : Math.max(0, endNanos - System.nanoTime());
     }
 
     private static boolean isResponsive(OriginLink link) {
@@ -173,14 +187,17 @@ final class LogCopier {
     }
 
     private Range requestRange(OriginLink link, long firstIndex, long lastIndex) {
-        return new Range(lastIndex, link.requestEntries(getTimeline().historyId(), firstIndex, lastIndex));
+        return new Range(link, lastIndex, link.requestEntries(getTimeline().historyId(), firstIndex, lastIndex));
     }
 
     /** Returns empty if the node cannot continue the timeline. */
     private Optional<LogBatch> receiveBatch(OriginLink link, Range range, boolean isLast)
             throws IOException, InterruptedException {
+        OriginLink source = link;
         try {
-            LogBatch batch = awaitBatch(link, range, isLast);
+            ReceivedBatch received = awaitBatch(link, range, isLast);
+            source = received.source();
+            LogBatch batch = received.batch();
             Timeline timeline = getTimeline();
             if (batch.getFirstIndex() != timeline.getLastIndex() + 1 || batch.getLastIndex() > range.lastIndex()) {
                 throw new IOException("received entries %d to %d, expected %d to at most %d"
@@ -191,16 +208,17 @@ final class LogCopier {
                                 range.lastIndex()));
             }
             if (matchesLastEntry(batch)) {
+                verifier.verifyBatch(timeline.historyId(), source, batch);
                 return Optional.of(batch);
             }
-            LOGGER.warn("Log entry {} of {} differs from the archived one", timeline.getLastIndex(), link.getUrl());
+            LOGGER.warn("Log entry {} of {} differs from the archived one", timeline.getLastIndex(), source.getUrl());
         } catch (OriginLink.CompactedException e) {
-            LOGGER.warn("{}: {}", link.getUrl(), e.getMessage());
+            LOGGER.warn("{}: {}", source.getUrl(), e.getMessage());
         } catch (IOException e) {
-            penaltyEndNanos.put(link.getUrl(), System.nanoTime() + FAILURE_PENALTY.toNanos());
-            throw new IOException(link.getUrl() + ": " + e.getMessage(), e);
+            penaltyEndNanos.put(source.getUrl(), System.nanoTime() + FAILURE_PENALTY.toNanos());
+            throw new IOException(source.getUrl() + ": " + e.getMessage(), e);
         }
-        refusingUrls.add(link.getUrl());
+        refusingUrls.add(source.getUrl());
         return Optional.empty();
     }
 
@@ -209,21 +227,23 @@ final class LogCopier {
         return digest == null || batch.previousDigest() == null || digest.equals(batch.previousDigest());
     }
 
-    private LogBatch awaitBatch(OriginLink link, Range range, boolean isHedged)
+    private ReceivedBatch awaitBatch(OriginLink link, Range range, boolean isHedged)
             throws IOException, InterruptedException {
         Stopwatch waitTime = Stopwatch.createStarted();
         Range hedge = null;
         try {
             while (true) {
                 try {
-                    return OriginLink.decodeBatch(
-                            range.response().get(POLL_INTERVAL.toMillis(), TimeUnit.MILLISECONDS));
+                    return new ReceivedBatch(
+                            link,
+                            OriginLink.decodeBatch(
+                                    range.response().get(POLL_INTERVAL.toMillis(), TimeUnit.MILLISECONDS)));
                 } catch (ExecutionException e) {
                     throw new IOException(requireNonNull(e.getCause()).getMessage(), e);
                 } catch (TimeoutException _) {
                     // Still in flight.
                 }
-                Optional<LogBatch> hedgedBatch = hedge == null ? Optional.empty() : findUsableBatch(hedge);
+                Optional<ReceivedBatch> hedgedBatch = hedge == null ? Optional.empty() : findUsableBatch(hedge);
                 if (hedgedBatch.isPresent()) {
                     range.response().cancel(false);
                     return hedgedBatch.get();
@@ -256,11 +276,12 @@ final class LogCopier {
     }
 
     /** Ignores a hedge's failure or refusal, which must not count against the first node. */
-    private Optional<LogBatch> findUsableBatch(Range hedge) {
+    private Optional<ReceivedBatch> findUsableBatch(Range hedge) {
         try {
             return hedge.response().state() == Future.State.SUCCESS
                     ? Optional.of(OriginLink.decodeBatch(hedge.response().resultNow()))
                             .filter(this::matchesLastEntry)
+                            .map(batch -> new ReceivedBatch(hedge.link(), batch))
                     : Optional.empty();
         } catch (IOException _) {
             return Optional.empty();

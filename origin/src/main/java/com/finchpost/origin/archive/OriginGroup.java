@@ -2,6 +2,7 @@ package com.finchpost.origin.archive;
 
 import com.finchpost.protocol.config.AdminConfig;
 import com.finchpost.transport.HttpTransport;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -14,7 +15,7 @@ import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
 
 /**
- * The origin nodes as the archiver sees them. Any one can supply entries, but only a majority can make the archiver start a
+ * The origin nodes as the archiver sees them. Two can supply entries, but only a majority can make the archiver start a
  * timeline, accept a base or delete anything. Thread-safe.
  */
 final class OriginGroup implements AutoCloseable {
@@ -26,10 +27,11 @@ final class OriginGroup implements AutoCloseable {
             AdminConfig config,
             HttpTransport reportTransport,
             HttpTransport logTransport,
+            ArchiveWriter archive,
             Supplier<ArchiveApi.Report> reports) {}
 
-    /** What a majority of the nodes has reached: all of them have at least {@code version} and {@code purgeVersion}. */
-    record Majority(UUID historyId, long version, long index, long purgeVersion) {}
+    /** What a majority of the nodes has reached: all of them have at least {@code version}, {@code purgeVersion} and {@code signedMillis}. */
+    record Majority(UUID historyId, long version, long index, long purgeVersion, long signedMillis) {}
 
     OriginGroup(Context context) {
         this.context = context;
@@ -38,6 +40,10 @@ final class OriginGroup implements AutoCloseable {
 
     synchronized Set<String> getUrls() {
         return Set.copyOf(links.keySet());
+    }
+
+    List<OriginLink> listLinks() {
+        return List.copyOf(links.values());
     }
 
     int getMajoritySize() {
@@ -54,11 +60,12 @@ final class OriginGroup implements AutoCloseable {
     Optional<Majority> findMajority() {
         int size = getMajoritySize();
         return findLargeGroup(ArchiveApi.NodeState::historyId, size)
-                .map(states -> new Majority(
-                        states.getFirst().historyId(),
-                        selectRank(states, ArchiveApi.NodeState::version, size),
-                        selectRank(states, state -> state.position().index(), size),
-                        selectRank(states, ArchiveApi.NodeState::purgeVersion, size)));
+                .map(nodes -> new Majority(
+                        nodes.getFirst().state().historyId(),
+                        selectRank(nodes, node -> node.state().version(), size),
+                        selectRank(nodes, node -> node.state().position().index(), size),
+                        selectRank(nodes, node -> node.state().purgeVersion(), size),
+                        selectRank(nodes, OriginLink.Observation::signedMillis, size)));
     }
 
     /** Call it just before the request for a backup, whose seal {@link #confirmsSeal} can then check at any later time. */
@@ -73,14 +80,14 @@ final class OriginGroup implements AutoCloseable {
     /** Returns the trust roots that a majority reports because they differ from the archive's. */
     Optional<List<String>> findChangedTrustRoots() {
         return findLargeGroup(ArchiveApi.NodeState::trustRoots, getMajoritySize())
-                .map(states -> states.getFirst().trustRoots())
+                .map(nodes -> nodes.getFirst().state().trustRoots())
                 .filter(trustRoots -> !trustRoots.isEmpty());
     }
 
     /** Follows the replacement of nodes. */
     void updateMembers() {
         findLargeGroup(ArchiveApi.NodeState::originUrls, getMajoritySize())
-                .ifPresent(states -> setUrls(states.getFirst().originUrls()));
+                .ifPresent(nodes -> setUrls(nodes.getFirst().state().originUrls()));
     }
 
     @Override
@@ -104,20 +111,18 @@ final class OriginGroup implements AutoCloseable {
                 .toList();
     }
 
-    private <K> Optional<List<ArchiveApi.NodeState>> findLargeGroup(
+    private <K> Optional<List<OriginLink.Observation>> findLargeGroup(
             Function<ArchiveApi.NodeState, K> classifier, int size) {
         return listObservations().stream()
-                .map(OriginLink.Observation::state)
-                .collect(Collectors.groupingBy(classifier))
+                .collect(Collectors.groupingBy(node -> classifier.apply(node.state())))
                 .values()
                 .stream()
-                .filter(states -> states.size() >= size)
+                .filter(nodes -> nodes.size() >= size)
                 .findFirst();
     }
 
-    /** Returns the highest value that {@code count} of the states reach. */
-    private static long selectRank(
-            List<ArchiveApi.NodeState> states, ToLongFunction<ArchiveApi.NodeState> value, int count) {
-        return states.stream().mapToLong(value).sorted().toArray()[states.size() - count];
+    /** Returns the highest value that {@code count} of the nodes reach. */
+    static <T> long selectRank(Collection<T> nodes, ToLongFunction<T> value, int count) {
+        return nodes.stream().mapToLong(value).sorted().toArray()[nodes.size() - count];
     }
 }

@@ -1,10 +1,13 @@
 package com.finchpost.origin.archive;
 
+import static java.util.Objects.requireNonNullElse;
+
 import com.finchpost.protocol.codec.Json;
 import com.finchpost.transport.HttpRequest;
 import com.finchpost.transport.HttpResponse;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
@@ -34,11 +37,13 @@ final class OriginLink implements AutoCloseable {
     private final RetryLoop reporter;
     private volatile @Nullable Observation observation;
 
+    private volatile boolean hasFailed;
+
     /** Of the last reported seal. Used only by the reporter. */
     private long knownVersion;
 
-    /** The node's {@code state}, as received at {@code nanos}. */
-    record Observation(OriginLink link, ArchiveApi.NodeState state, long nanos) {
+    /** The node's {@code state}, as received at {@code nanos}. A node of release 0.6.0 reports no time, so its {@code signedMillis} is 0. */
+    record Observation(OriginLink link, ArchiveApi.NodeState state, long signedMillis, long nanos) {
         Duration measureAge() {
             return Duration.ofNanos(System.nanoTime() - nanos);
         }
@@ -68,6 +73,11 @@ final class OriginLink implements AutoCloseable {
         return Optional.ofNullable(observation);
     }
 
+    /** Returns whether the last exchange failed. It is false before the first has ended. */
+    boolean hasFailed() {
+        return hasFailed;
+    }
+
     /** Makes {@link #confirmsSeal} cover the next versions. */
     void restartSealRecording() {
         seals.clear();
@@ -79,8 +89,19 @@ final class OriginLink implements AutoCloseable {
 
     /** Requests a range, of which the node can return a prefix. Pass the response to {@link #decodeBatch}. */
     CompletableFuture<HttpResponse> requestEntries(UUID historyId, long firstIndex, long lastIndex) {
-        String target =
-                "%s?history=%s&first=%d&last=%d".formatted(ArchiveApi.LOG_PATH, historyId, firstIndex, lastIndex);
+        return sendLogRequest(formatLogTarget(historyId, firstIndex, lastIndex));
+    }
+
+    /** Requests the {@link LogBatch#digestEntries} of the range of {@code batch}. A node of release 0.6.0 sends the entries. */
+    CompletableFuture<HttpResponse> requestDigest(UUID historyId, LogBatch batch) {
+        return sendLogRequest(formatLogTarget(historyId, batch.getFirstIndex(), batch.getLastIndex()) + "&digest=true");
+    }
+
+    private static String formatLogTarget(UUID historyId, long firstIndex, long lastIndex) {
+        return "%s?history=%s&first=%d&last=%d".formatted(ArchiveApi.LOG_PATH, historyId, firstIndex, lastIndex);
+    }
+
+    private CompletableFuture<HttpResponse> sendLogRequest(String target) {
         return context.logTransport()
                 .send(authorizeRequest(HttpRequest.get(url + target))
                         .withTimeout(LOG_TIMEOUT)
@@ -105,15 +126,22 @@ final class OriginLink implements AutoCloseable {
         ArchiveApi.Report report =
                 new ArchiveApi.Report(progress.historyId(), progress.progress(), knownVersion, progress.trustDigest());
         ArchiveApi.NodeState state;
+        long signedMillis;
         try {
             HttpRequest request = authorizeRequest(
                             HttpRequest.post(url + ArchiveApi.PROGRESS_PATH, Json.encode(report)))
+                    .withHeader(
+                            ArchiveApi.ARCHIVE_ID_HEADER,
+                            context.archive().getArchiveId().toString())
                     .withTimeout(REPORT_TIMEOUT)
                     .withMaxResponseBytes(MAX_STATE_BYTES);
-            state = Json.decode(
-                    requireBody(context.reportTransport().fetchResponse(request)), ArchiveApi.NodeState.class);
+            HttpResponse response = context.reportTransport().fetchResponse(request);
+            state = Json.decode(requireBody(response), ArchiveApi.NodeState.class);
+            signedMillis = Long.parseLong(requireNonNullElse(response.getHeader(ArchiveApi.SIGNED_MILLIS_HEADER), "0"));
+            checkNetwork(state.trustRoots());
         } catch (IOException | IllegalArgumentException e) {
             observation = null;
+            hasFailed = true;
             throw e;
         }
         knownVersion = Math.min(knownVersion, state.version());
@@ -123,8 +151,20 @@ final class OriginLink implements AutoCloseable {
                 seals.add(seal);
             }
         }
-        observation = new Observation(this, state, System.nanoTime());
+        observation = new Observation(this, state, signedMillis, System.nanoTime());
+        hasFailed = false;
         Thread.sleep(REPORT_INTERVAL);
+    }
+
+    /** Another network's bases would replace the archived ones. A restore keeps the first trust root. */
+    private void checkNetwork(List<String> trustRoots) throws IOException {
+        List<String> archivedRoots = context.archive().listTrustRoots();
+        if (!trustRoots.isEmpty()
+                && !archivedRoots.isEmpty()
+                && !trustRoots.getFirst().equals(archivedRoots.getFirst())) {
+            throw new IOException(
+                    "the node's first trust root differs from the archive's; a new network needs an empty archive directory");
+        }
     }
 
     private HttpRequest authorizeRequest(HttpRequest request) {

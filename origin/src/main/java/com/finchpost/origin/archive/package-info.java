@@ -3,7 +3,8 @@
  * See docs/guides/archive.md.
  *
  * <p>The {@link com.finchpost.origin.archive.Catalog} is the only index of the directory. It is replaced atomically, after
- * the data that it lists is durable and before the files that it no longer lists are deleted. Every other file is a
+ * the data that it lists is durable and, unless the disk is full, before the files that it no longer lists are deleted.
+ * Every other file is a
  * sequence of encrypted frames, each of which authenticates its archive, file and offset.
  */
 @NullMarked

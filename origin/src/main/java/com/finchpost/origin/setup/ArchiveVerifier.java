@@ -24,6 +24,10 @@ public final class ArchiveVerifier {
      * @throws IOException with one line for each damaged file, or for the gap that prevents a complete restore
      */
     public static Result verifyArchive(ArchiveReader archive, Path workDirectory) throws IOException {
+        return archive.readWithRetry(reader -> verifyFiles(reader, workDirectory));
+    }
+
+    private static Result verifyFiles(ArchiveReader archive, Path workDirectory) throws IOException {
         List<String> problems = archive.listDamage();
         if (!problems.isEmpty()) {
             throw new IOException(String.join("\n", problems));

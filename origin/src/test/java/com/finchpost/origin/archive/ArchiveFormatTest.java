@@ -8,6 +8,7 @@ import com.finchpost.consensus.CommittedEntry;
 import com.finchpost.consensus.LogPosition;
 import com.finchpost.origin.outcome.OutcomeTable;
 import com.finchpost.origin.state.StateHead;
+import com.finchpost.protocol.config.AdminConfig;
 import com.finchpost.protocol.version.VersionManifest;
 import com.google.common.io.MoreFiles;
 import com.google.common.primitives.Ints;
@@ -22,8 +23,11 @@ import java.util.Random;
 import java.util.UUID;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ArchiveFormatTest {
     private static final UUID HISTORY_ID = new UUID(1, 2);
@@ -163,6 +167,139 @@ class ArchiveFormatTest {
                 .hasSize(1 + 6)
                 .startsWith("review in the base")
                 .endsWith("18: review 18");
+    }
+
+    @Test
+    void reopenedArchiveExcludesAWriterInAnotherProcess() throws IOException {
+        Path archive = createArchive("archive");
+        try (ArchiveWriter _ = ArchiveWriter.open(archive, key)) {
+            assertThat(lockInChildProcess(archive)).contains("in use by another archiver");
+        }
+        assertThat(lockInChildProcess(archive)).endsWith("locked");
+    }
+
+    @Test
+    void entriesThatAreNoPartOfTheArchiveAreNotOpened() throws IOException {
+        Path archive = createArchive("archive");
+        // Unlike a directory without permissions, it fails for root too.
+        Files.createSymbolicLink(archive.resolve("lost+found"), root.resolve("absent"));
+        try (ArchiveWriter writer = ArchiveWriter.open(archive, key)) {
+            writer.appendBatch(createBatch(LAST_INDEX + 1));
+        }
+    }
+
+    @Test
+    void writerDoesNotChangeADirectoryThatHasReplacedItsOwn() throws IOException {
+        Path archive = createArchive("archive");
+        Path volume = createArchive("volume");
+        try (ArchiveWriter writer = ArchiveWriter.open(archive, key)) {
+            Timeline timeline = writer.listTimelines().getLast();
+            addBase(writer, timeline, 12);
+            Files.move(archive, root.resolve("hidden"));
+            Files.move(volume, archive);
+
+            assertThat(List.<ThrowingCallable>of(
+                            () -> writer.appendBatch(createBatch(LAST_INDEX + 1)),
+                            writer::startSegment,
+                            () -> addBase(writer, timeline, 15),
+                            () -> writer.deleteBefore(
+                                    writer.listTimelines().getLast().bases().getLast())))
+                    .allSatisfy(change -> assertThatThrownBy(change).hasMessageContaining("no longer the file"));
+        }
+        assertThat(readContents(archive)).isEqualTo(listExpectedContents(LAST_INDEX));
+    }
+
+    @Test
+    void deletionFreesSpaceWhileNoCatalogCanBeWritten() throws IOException {
+        Path archive = createArchive("archive");
+        try (ArchiveWriter writer = ArchiveWriter.open(archive, key)) {
+            addBase(writer, writer.listTimelines().getLast(), 12);
+            Path catalog = archive.resolve("catalog");
+            Files.delete(catalog);
+            Files.createDirectory(catalog);
+
+            assertThatThrownBy(() -> writer.deleteBefore(
+                            writer.listTimelines().getLast().bases().getLast()))
+                    .isInstanceOf(IOException.class);
+
+            assertThat(new ArchiveDirectory(archive, key).listDataFiles())
+                    .containsOnlyKeys("00000004.log", "00000005.base");
+            Files.delete(catalog);
+            writer.repairCatalogCopy();
+        }
+        assertThat(ArchiveReader.open(archive, key).listDamage()).isEmpty();
+    }
+
+    @Test
+    void readerStartsOverAfterADeletion() throws IOException {
+        Path archive = createArchive("archive");
+        ArchiveReader reader = ArchiveReader.open(archive, key);
+        try (ArchiveWriter writer = ArchiveWriter.open(archive, key)) {
+            addBase(writer, writer.listTimelines().getLast(), 12);
+            writer.deleteBefore(writer.listTimelines().getLast().bases().getLast());
+        }
+        assertThatThrownBy(reader::listDamage).isInstanceOf(ArchiveChangedException.class);
+        assertThat(reader.readWithRetry(ArchiveReader::listDamage)).isEmpty();
+    }
+
+    @Test
+    void damagedForeignOrOutdatedCatalogCopyIsReportedAndRepaired() throws IOException {
+        Path archive = createArchive("archive");
+        Path copy = archive.resolve("catalog.copy");
+        byte[] outdated = Files.readAllBytes(copy);
+        byte[] foreign = Files.readAllBytes(createArchive("foreign").resolve("catalog.copy"));
+        try (ArchiveWriter writer = ArchiveWriter.open(archive, key)) {
+            addBase(writer, writer.listTimelines().getLast(), 12);
+        }
+        for (byte[] content : List.of(outdated, foreign, Arrays.copyOf(outdated, 100))) {
+            Files.write(copy, content);
+            assertThat(ArchiveReader.open(archive, key).listDamage())
+                    .singleElement()
+                    .asString()
+                    .contains("catalog.copy");
+            try (ArchiveWriter writer = ArchiveWriter.open(archive, key)) {
+                writer.repairCatalogCopy();
+            }
+            assertThat(ArchiveReader.open(archive, key).listDamage()).isEmpty();
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"s3://bucket/archive", "user@backup.example:/archive", "~/archive"})
+    void remoteOrUnexpandedPathIsRefused(String path) {
+        AdminConfig origin = new AdminConfig(AdminConfig.FORMAT, List.of("http://127.0.0.1:1"), "0".repeat(64), null);
+        Path configFile = root.resolve("archiver.json");
+        assertThatThrownBy(() ->
+                        ArchiverConfig.createFile(configFile, origin, "archiver", Path.of(path), root.resolve("key")))
+                .hasMessageContaining("must be a local or mounted directory");
+        assertThatThrownBy(() -> new ArchiverConfig(ArchiverConfig.FORMAT, origin, path, key.formatHex(), null, null)
+                        .requireArchiveDirectory(configFile))
+                .hasMessageContaining("must be a local or mounted directory");
+        assertThat(root).isEmptyDirectory();
+    }
+
+    private static String lockInChildProcess(Path archive) throws IOException {
+        Process process = new ProcessBuilder(
+                        Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                        "-cp",
+                        System.getProperty("java.class.path"),
+                        LockProgram.class.getName(),
+                        archive.toString())
+                .redirectErrorStream(true)
+                .start();
+        try (var output = process.inputReader(UTF_8)) {
+            return output.readAllAsString();
+        }
+    }
+
+    static final class LockProgram {
+        private LockProgram() {}
+
+        public static void main(String[] arguments) throws IOException {
+            try (ArchiveLock _ = new ArchiveLock(Path.of(arguments[0]))) {
+                System.out.print("locked");
+            }
+        }
     }
 
     private static int measureFirstFrame(byte[] file) {

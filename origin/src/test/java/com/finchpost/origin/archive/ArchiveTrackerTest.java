@@ -5,9 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.finchpost.consensus.LogPosition;
 import com.google.common.base.Ticker;
 import java.time.Duration;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 
 class ArchiveTrackerTest {
+    private static final String TOKEN_HASH = "hash";
+
     private long nowNanos;
     private final ArchiveTracker tracker = new ArchiveTracker(new Ticker() {
         @Override
@@ -68,11 +71,45 @@ class ArchiveTrackerTest {
         assertThat(tracker.measureLag()).isZero();
     }
 
+    @Test
+    void progressOfAReplacedCredentialIsNeitherKeptNorShared() {
+        recordRestorable(1, 10);
+        assertThat(tracker.getProgress("new")).isEqualTo(ArchiveApi.Progress.NONE);
+
+        tracker.setCredential("new");
+        tracker.updateReports(TOKEN_HASH, reports -> reports.recordReport("archive", createProgress(1, 11)));
+
+        assertThat(tracker.getProgress()).isEqualTo(ArchiveApi.Progress.NONE);
+    }
+
+    @Test
+    void onePeerCannotAdvanceTheProgress() {
+        ReportedProgress reports = new ReportedProgress();
+        Set<String> memberIds = Set.of("a", "b", "c");
+        reports.recordPeerReply("a", memberIds, createProgress(9, 99));
+        assertThat(reports.getProgress()).isEqualTo(ArchiveApi.Progress.NONE);
+        reports.recordPeerReply("b", memberIds, createProgress(1, 10));
+        assertThat(reports.getProgress()).isEqualTo(createProgress(1, 10));
+    }
+
+    @Test
+    void upgradedArchiverDoesNotCountAsASecondOne() {
+        ReportedProgress reports = new ReportedProgress();
+        reports.recordReport(null, createProgress(1, 10));
+        reports.recordReport("archive", createProgress(1, 20));
+        assertThat(reports.getProgress()).isEqualTo(createProgress(1, 20));
+    }
+
     private void recordSeal(long index) {
         tracker.recordSeal(new ArchiveApi.Seal(index, new LogPosition(1, index), ""));
     }
 
     private void recordRestorable(long term, long index) {
-        tracker.recordProgress(new ArchiveApi.Progress(index, new LogPosition(term, index), 0, 0));
+        tracker.setCredential(TOKEN_HASH);
+        tracker.updateReports(TOKEN_HASH, reports -> reports.recordReport("archive", createProgress(term, index)));
+    }
+
+    private static ArchiveApi.Progress createProgress(long term, long index) {
+        return new ArchiveApi.Progress(index, new LogPosition(term, index), 0, 0);
     }
 }

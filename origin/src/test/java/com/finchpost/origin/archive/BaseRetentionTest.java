@@ -14,7 +14,8 @@ class BaseRetentionTest {
 
     /** One base a day, of the versions 0, 100 and so on, in two timelines. */
     private final List<Base> bases = LongStream.range(0, 5)
-            .mapToObj(day -> new Base(day, 0, 0, 100 * day, 0, new Base.Cutoff(100 * day, day * DAY_MILLIS)))
+            .mapToObj(day ->
+                    new Base(day, 0, 0, 100 * day, day * DAY_MILLIS, new Base.Cutoff(100 * day, day * DAY_MILLIS)))
             .toList();
 
     private final List<Timeline> timelines = Stream.of(bases.subList(0, 2), bases.subList(2, 5))
@@ -30,6 +31,18 @@ class BaseRetentionTest {
     @Test
     void purgeKeepsOnlyLaterBases() {
         assertThat(BaseRetention.findOldestKept(timelines, 301, 4 * DAY_MILLIS)).contains(bases.get(4));
+    }
+
+    @Test
+    void baseAfterTheSignedTimeIsKept() {
+        assertThat(BaseRetention.findOldestKept(timelines, 0, -30 * DAY_MILLIS)).contains(bases.getFirst());
+    }
+
+    @Test
+    void baseWithAHigherVersionDoesNotOutliveALaterBase() {
+        List<Base> reused = List.of(bases.get(4), bases.get(1), bases.get(2));
+        assertThat(BaseRetention.findOldestKept(List.of(timelines.getFirst().withBases(reused)), 101, 4 * DAY_MILLIS))
+                .contains(bases.get(2));
     }
 
     @Test
