@@ -11,4 +11,4 @@ Any other later typing error in `archiver.json` fails [the check of the archive'
 
 **Cost.** A local directory with such a name needs an absolute path, which `init` has always written.
 
-**Tests.** `ArchiveFormatTest.remoteOrUnexpandedPathIsRefused`.
+**Tests.** `ArchiverTest.remoteOrUnexpandedPathIsRefused`.

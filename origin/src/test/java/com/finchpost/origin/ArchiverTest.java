@@ -368,6 +368,19 @@ class ArchiverTest {
         assertThat(openReader().requireLatestTimeline().bases()).isEqualTo(bases);
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"s3://bucket/archive", "user@backup.example:/archive", "~/archive"})
+    void remoteOrUnexpandedPathIsRefused(String path) throws Exception {
+        cluster = OriginCluster.start(directory.resolve("network"), OriginCluster.createSpec(1, SETTINGS, true));
+        assertThatThrownBy(() -> ArchiverConfig.createFile(
+                        getConfigFile(), cluster.adminConfig, "archiver", Path.of(path), directory.resolve("key")))
+                .hasMessageContaining("must be a local or mounted directory");
+        ArchiverConfig edited =
+                new ArchiverConfig(ArchiverConfig.FORMAT, cluster.adminConfig, path, "0".repeat(64), null, null);
+        assertThatThrownBy(() -> edited.requireArchiveDirectory(getConfigFile()))
+                .hasMessageContaining("must be a local or mounted directory");
+    }
+
     @Test
     void reportCannotCoverLaterVersions() throws Exception {
         startNetwork(1, SETTINGS);
@@ -385,6 +398,7 @@ class ArchiverTest {
     @Test
     void progressEndsWithItsCredential() throws Exception {
         startNetwork(1, SETTINGS);
+        awaitCondition(this::isBaseReported);
         stopArchiver();
         cluster.admin.executeCommand(new OperatorCommand.RevokeCredential("archiver"));
         var _ = cluster.admin.createCredential("archiver", Credential.Role.ARCHIVER);
@@ -392,9 +406,7 @@ class ArchiverTest {
         // An operator's token may call the archiver's routes, but has no progress.
         sendFalseReport(cluster.adminConfig.token(), 1_000_000_000);
 
-        awaitCondition(() -> cluster.sendGet("origin-0", "/metrics")
-                .getBodyText()
-                .contains("\nfinchpost_origin_archive_base_age_seconds NaN"));
+        assertThat(isBaseReported()).isFalse();
     }
 
     @Test
@@ -551,6 +563,12 @@ class ArchiverTest {
         cluster.awaitReady();
         awaitCondition(
                 () -> !openReader().requireLatestTimeline().bases().getLast().equals(newest));
+    }
+
+    private boolean isBaseReported() throws IOException {
+        return !cluster.sendGet("origin-0", "/metrics")
+                .getBodyText()
+                .contains("\nfinchpost_origin_archive_base_age_seconds NaN");
     }
 
     private void waitUntilArchived(String text) {

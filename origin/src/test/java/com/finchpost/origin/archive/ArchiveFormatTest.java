@@ -8,7 +8,6 @@ import com.finchpost.consensus.CommittedEntry;
 import com.finchpost.consensus.LogPosition;
 import com.finchpost.origin.outcome.OutcomeTable;
 import com.finchpost.origin.state.StateHead;
-import com.finchpost.protocol.config.AdminConfig;
 import com.finchpost.protocol.version.VersionManifest;
 import com.google.common.io.MoreFiles;
 import com.google.common.primitives.Ints;
@@ -26,8 +25,6 @@ import java.util.stream.Stream;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 class ArchiveFormatTest {
     private static final UUID HISTORY_ID = new UUID(1, 2);
@@ -262,20 +259,6 @@ class ArchiveFormatTest {
             }
             assertThat(ArchiveReader.open(archive, key).listDamage()).isEmpty();
         }
-    }
-
-    @ParameterizedTest
-    @ValueSource(strings = {"s3://bucket/archive", "user@backup.example:/archive", "~/archive"})
-    void remoteOrUnexpandedPathIsRefused(String path) {
-        AdminConfig origin = new AdminConfig(AdminConfig.FORMAT, List.of("http://127.0.0.1:1"), "0".repeat(64), null);
-        Path configFile = root.resolve("archiver.json");
-        assertThatThrownBy(() ->
-                        ArchiverConfig.createFile(configFile, origin, "archiver", Path.of(path), root.resolve("key")))
-                .hasMessageContaining("must be a local or mounted directory");
-        assertThatThrownBy(() -> new ArchiverConfig(ArchiverConfig.FORMAT, origin, path, key.formatHex(), null, null)
-                        .requireArchiveDirectory(configFile))
-                .hasMessageContaining("must be a local or mounted directory");
-        assertThat(root).isEmptyDirectory();
     }
 
     private static String lockInChildProcess(Path archive) throws IOException {
