@@ -25,9 +25,6 @@ public final class ArchiveApi {
     /** Of the reply to a report: the signed time of the node's latest version. */
     public static final String SIGNED_MILLIS_HEADER = "finchpost-signed-millis";
 
-    /** The content type of a range's digest. */
-    static final String DIGEST_TYPE = "text/plain";
-
     /** The status with which a node refuses a range that it has compacted. */
     static final int STATUS_COMPACTED = 410;
 

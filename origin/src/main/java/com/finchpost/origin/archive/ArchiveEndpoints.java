@@ -188,10 +188,8 @@ public final class ArchiveEndpoints {
             throw new HttpException(
                     400, "expected 1 <= first <= last, found %d and %d".formatted(firstIndex, lastIndex));
         }
-        boolean isDigest = "true".equals(request.getParameter("digest"));
-        long requiredIndex = isDigest ? lastIndex : firstIndex;
-        if (requiredIndex > state.log().getStatus().commitIndex()) {
-            throw new HttpException(503, "this origin node has not committed log entry " + requiredIndex);
+        if (firstIndex > state.log().getStatus().commitIndex()) {
+            throw new HttpException(503, "this origin node has not committed log entry " + firstIndex);
         }
         String previousDigest = state.log()
                 .readCommittedEntry(firstIndex - 1)
@@ -211,10 +209,7 @@ public final class ArchiveEndpoints {
             throw new HttpException(
                     ArchiveApi.STATUS_COMPACTED, "this origin node has compacted log entry " + firstIndex);
         }
-        LogBatch batch = new LogBatch(previousDigest, entries);
-        return isDigest
-                ? Response.of(200, ArchiveApi.DIGEST_TYPE, batch.digestEntries())
-                : Response.ofBinary(batch.encode());
+        return Response.ofBinary(new LogBatch(previousDigest, entries).encode());
     }
 
     /** Returns this node's history. It needs no quorum, because the last versions before a loss of that must be archived too. */

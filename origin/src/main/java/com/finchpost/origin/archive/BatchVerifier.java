@@ -61,7 +61,7 @@ final class BatchVerifier {
                     } else if (request == null
                             && (!verdicts.containsKey(peer)
                                     || (isRetrying && verdicts.get(peer) == Verdict.UNAVAILABLE))) {
-                        requests.put(peer, peer.requestDigest(historyId, batch));
+                        requests.put(peer, peer.requestEntries(historyId, batch.getFirstIndex(), batch.getLastIndex()));
                         var _ = requests.get(peer).thenRun(responses::release);
                     }
                 }
@@ -99,21 +99,18 @@ final class BatchVerifier {
         if (request.state() != Future.State.SUCCESS) {
             return Verdict.UNAVAILABLE;
         }
-        HttpResponse response = request.resultNow();
-        byte[] digest = response.body();
-        if (response.status() != 200 || !ArchiveApi.DIGEST_TYPE.equals(response.getHeader("content-type"))) {
-            try {
-                LogBatch other = OriginLink.decodeBatch(response);
-                if (other.getLastIndex() < batch.getLastIndex()) {
-                    return Verdict.UNAVAILABLE;
-                }
-                digest = other.digestEntries();
-            } catch (OriginLink.CompactedException _) {
-                return Verdict.COMPACTED;
-            } catch (IOException _) {
+        try {
+            LogBatch other = OriginLink.decodeBatch(request.resultNow());
+            if (other.getLastIndex() < batch.getLastIndex()) {
                 return Verdict.UNAVAILABLE;
             }
+            return Arrays.equals(other.digestEntries(), batch.digestEntries())
+                    ? Verdict.CONFIRMED
+                    : Verdict.CONTRADICTED;
+        } catch (OriginLink.CompactedException _) {
+            return Verdict.COMPACTED;
+        } catch (IOException _) {
+            return Verdict.UNAVAILABLE;
         }
-        return Arrays.equals(digest, batch.digestEntries()) ? Verdict.CONFIRMED : Verdict.CONTRADICTED;
     }
 }
