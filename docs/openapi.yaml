@@ -361,6 +361,8 @@ paths:
       tags: [origin]
       summary: Find keys whose put would undo a takedown
       security: [token: [moderator]]
+      parameters:
+        - {name: takedowns_only, in: query, description: "1 omits reviews that only a move or a restorable delete removed", schema: {$ref: '#/components/schemas/Count'}}
       requestBody:
         required: true
         content: {application/json: {schema: {$ref: '#/components/schemas/KeyList'}}}
@@ -985,7 +987,8 @@ components:
         preconditions: {type: array, items: {$ref: '#/components/schemas/Precondition'}}
         operations: {type: array, minItems: 1, items: {$ref: '#/components/schemas/Operation'}}
         reason: {type: string, maxLength: 1000, description: For the audit trail}
-        if_unchanged_since: {type: integer, description: "A version. Replaces the takedowns guard: the transaction is refused if one of its records was put or deleted, or its company deleted, later (origin.md)"}
+        if_unchanged_since: {type: integer, description: "A version. Replaces the takedowns guard: the transaction is refused if one of its records was put or deleted, or its company deleted, later (formats/write-api.md)"}
+        restorable_deletes: {type: boolean, description: "The deletes only follow a dump, so finchpost diff may put those reviews again"}
     Operation:
       description: put needs key and value, delete needs key, and delete_company takes neither.
       type: object

@@ -13,6 +13,7 @@ import com.finchpost.origin.control.OperatorCommand;
 import com.finchpost.protocol.Limits;
 import com.finchpost.protocol.codec.Json;
 import com.finchpost.protocol.config.AdminConfig;
+import com.finchpost.protocol.write.Guard;
 import com.finchpost.protocol.write.Operation;
 import com.finchpost.protocol.write.Precondition;
 import com.finchpost.protocol.write.Transaction;
@@ -22,6 +23,10 @@ import com.finchpost.protocol.write.WriteResult;
 import com.finchpost.transport.HttpResponse;
 import com.google.common.collect.Lists;
 import java.io.IOException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse.BodyHandlers;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -92,6 +97,61 @@ class WriteApiTest {
 
         version = cluster.writeOperation(follower, latePut.operations().getLast());
         assertThat(cluster.readCompany(follower, version)).containsEntry("review/removed", "again");
+    }
+
+    @Test
+    void repeatedGuardHeadersAllApply() throws Exception {
+        cluster.writeOperation(follower, Operation.ofDelete(COMPANY, "review/late"));
+        Transaction misspelled = Transaction.of(
+                Operation.ofDelete("misspelled.example", "score"), Operation.ofDeleteCompany("misspelled.example"));
+        byte[] body = Json.encode(new WriteRequest(
+                List.of(createPut("two-headers", "review/late", "text"), misspelled.withId("after-delete"))));
+
+        try (HttpClient client = HttpClient.newHttpClient()) {
+            HttpRequest request = HttpRequest.newBuilder(
+                            URI.create(cluster.nodes.get(follower).getUrl() + WriteRequest.PATH))
+                    .version(HttpClient.Version.HTTP_1_1)
+                    .header("authorization", "Bearer " + cluster.adminConfig.token())
+                    .header(Guard.HEADER, "empty_companies")
+                    .header(Guard.HEADER, "takedowns")
+                    .POST(HttpRequest.BodyPublishers.ofByteArray(body))
+                    .build();
+
+            assertThat(client.send(request, BodyHandlers.ofString()).body())
+                    .contains(
+                            "operations[0] would undo a takedown",
+                            "operations[1] deletes a company that has no records");
+        }
+    }
+
+    @Test
+    void conditionOfACompanyDeletionCoversAllItsRecords() {
+        long version = cluster.writeOperation(follower, Operation.ofPut(COMPANY, "score", "4"));
+        long laterVersion = cluster.writeOperation(follower, Operation.ofPut(COMPANY, "review/later", "text"));
+        List<Operation> deletion = List.of(Operation.ofDeleteCompany(COMPANY));
+
+        assertThat(cluster.writeTransactions(
+                        follower,
+                        new Transaction("outdated-deletion", null, deletion, null, version),
+                        new Transaction("future-deletion", null, deletion, null, laterVersion + 1_000_000),
+                        new Transaction("current-deletion", null, deletion, null, laterVersion)))
+                .map(WriteResult::outcome)
+                .containsExactly(REFUSED, REFUSED, ACKNOWLEDGED);
+    }
+
+    @Test
+    void emptyVersionIsNotAnAbsentCondition() {
+        for (String version : List.of("", " ", "null")) {
+            String body = """
+                    {"transactions": [{"id": "empty-version", "if_unchanged_since": "%s",
+                      "operations": [{"op": "delete_company", "company": "shop.example"}]}]}""".formatted(version);
+
+            HttpResponse response =
+                    cluster.sendPost(follower, WriteRequest.PATH, cluster.adminConfig.token(), body.getBytes(UTF_8));
+
+            assertThat(response.status()).as(version).isEqualTo(400);
+            assertThat(response.getBodyText()).contains("if_unchanged_since");
+        }
     }
 
     @Test

@@ -7,6 +7,7 @@ import com.finchpost.transport.MemoryAccount;
 import com.google.common.primitives.Longs;
 import io.netty.handler.codec.http.QueryStringDecoder;
 import java.net.InetAddress;
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -35,6 +36,15 @@ public record Request(
     public interface HeaderLookup {
         @Nullable
         CharSequence get(String lowerCaseName);
+
+        /** Combines the lines of one field, as RFC 9110, section 5.3, defines. */
+        static @Nullable CharSequence joinLines(List<? extends CharSequence> lines) {
+            return switch (lines.size()) {
+                case 0 -> null;
+                case 1 -> lines.getFirst();
+                default -> String.join(", ", lines);
+            };
+        }
     }
 
     /** Returns a request from loopback for {@code target} (path and query), to call a handler directly. */
@@ -59,7 +69,7 @@ public record Request(
         return new Request(method, path, query, headers, body, clientAddress, pathParameters, memory);
     }
 
-    /** Returns the first value of a header. */
+    /** Returns the value of a header. Repeated lines are joined with commas. */
     public @Nullable String getHeader(String name) {
         CharSequence value = headers.get(name.toLowerCase(Locale.ROOT));
         return value == null ? null : value.toString();

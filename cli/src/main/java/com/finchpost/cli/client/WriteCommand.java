@@ -200,7 +200,7 @@ public final class WriteCommand extends PrintingCommand implements Callable<Inte
                                 + "' since a takedown, so the line changed nothing, and none of its deletes applied"
                                 + (edit.transaction().ifUnchangedSince() == null
                                         ? " (--allow-reused-id puts it back, under a new transaction id)"
-                                        : " (run 'finchpost revert' again for its other records)")))
+                                        : " (run 'finchpost diff' or 'finchpost revert' again for its other records)")))
                 .or(() -> Guard.EMPTY_COMPANIES
                         .findRefusedOperation(edit.transaction(), result)
                         .map(delete -> CompanyId.parse(delete.company())

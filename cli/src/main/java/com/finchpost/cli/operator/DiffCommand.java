@@ -9,6 +9,7 @@ import com.finchpost.cli.terminal.TemporaryDirectory;
 import com.finchpost.files.InputFiles;
 import com.finchpost.origin.admin.RecordApi;
 import com.finchpost.origin.admin.RecordClient;
+import com.finchpost.origin.log.LogFormat;
 import com.finchpost.protocol.codec.Json;
 import com.finchpost.protocol.company.AscendingIds;
 import com.finchpost.protocol.company.CompanyKeys;
@@ -17,6 +18,7 @@ import com.finchpost.protocol.write.Transaction;
 import com.finchpost.store.bulk.SortedInput;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Lists;
+import com.google.common.collect.Maps;
 import com.google.common.collect.Multimaps;
 import java.io.IOException;
 import java.io.InputStream;
@@ -25,8 +27,10 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.function.Predicate;
@@ -62,7 +66,8 @@ public final class DiffCommand extends PrintingCommand implements Callable<Integ
     @Option(
             names = "--temporary-directory",
             paramLabel = "DIR",
-            description = "Where to sort the dump, which takes about half its size. Default: the system's.")
+            description =
+                    "Where to sort the dump, which takes about half its size, and to hold the output. Default: the system's.")
     private @Nullable Path temporaryParent;
 
     @Parameters(paramLabel = "DUMP", description = "All records in the import format, or - for standard input.")
@@ -70,7 +75,8 @@ public final class DiffCommand extends PrintingCommand implements Callable<Integ
 
     private final List<RecordComparison.Difference> batch = new ArrayList<>();
     private final List<String> unrecordedNames = new ArrayList<>();
-    private boolean hasPendingTransactions;
+    private long exportVersion;
+    private boolean hasRestorableDeletes;
     private long batchBytes;
     private long addedCount;
     private long changedCount;
@@ -83,10 +89,11 @@ public final class DiffCommand extends PrintingCommand implements Callable<Integ
         try (RecordClient client = admin.openRecordClient();
                 TemporaryDirectory directory = new TemporaryDirectory(temporaryParent)) {
             // Sorting takes minutes, so a wrong credential must fail first.
-            var _ = client.selectRemovedKeys(List.of());
+            hasRestorableDeletes = client.fetchLogFormat() >= LogFormat.TAKEDOWN_RECORDS && !recordTakedowns;
             try (SortedInput dump = sortDump(directory.getPath())) {
                 checkArgument(dump.getTotals().completedRecords() > 0, "%s holds no records", dumpFile);
                 RecordClient.RecordStream export = client.openExport();
+                exportVersion = export.version();
                 var differences = new RecordComparison(dump.iterateRecords(), export.records(), unrecordedNames::add);
                 compareRecords(client, differences, directory.getPath().resolve("pending.jsonl"));
                 printNotice(
@@ -114,7 +121,7 @@ public final class DiffCommand extends PrintingCommand implements Callable<Integ
         }
     }
 
-    /** Transactions wait in {@code pendingFile} until their company ends, because its last key can still cause a refusal. */
+    /** Transactions wait in {@code pendingFile} until the end, because any key can stop the comparison, and a part could remove a moved review. */
     private void compareRecords(RecordClient client, RecordComparison comparison, Path pendingFile)
             throws IOException, InterruptedException {
         try (IdConversionMatcher matcher = new IdConversionMatcher(
@@ -135,18 +142,10 @@ public final class DiffCommand extends PrintingCommand implements Callable<Integ
             matcher.finishCompany();
         }
         printBatch(client, pendingFile);
-        flushTransactions(pendingFile);
-    }
-
-    private void flushTransactions(Path pendingFile) throws IOException {
-        if (hasPendingTransactions) {
-            try (Reader reader = Files.newBufferedReader(pendingFile)) {
-                reader.transferTo(getOutput());
-            }
-            checkOutput();
-            Files.delete(pendingFile);
-            hasPendingTransactions = false;
+        try (Reader reader = Files.newBufferedReader(pendingFile)) {
+            reader.transferTo(getOutput());
         }
+        checkOutput();
     }
 
     /** Adds differences that must be in one transaction. */
@@ -161,9 +160,6 @@ public final class DiffCommand extends PrintingCommand implements Callable<Integ
         if (batch.size() >= scale * BATCH_DIFFERENCE_COUNT || batchBytes >= (long) scale * BATCH_BYTES) {
             printBatch(client, pendingFile);
         }
-        if (!isSameCompany) {
-            flushTransactions(pendingFile);
-        }
         batch.addAll(group);
         batchBytes +=
                 group.stream().mapToInt(RecordComparison.Difference::countBytes).sum();
@@ -177,6 +173,9 @@ public final class DiffCommand extends PrintingCommand implements Callable<Integ
                 .toList();
         if (!allowReusedId && !addedKeys.isEmpty()) {
             Set<RecordApi.CompanyKey> removedKeys = new LinkedHashSet<>(client.selectRemovedKeys(addedKeys));
+            if (!recordTakedowns) {
+                removedKeys.removeAll(listUnchangedConversions());
+            }
             // Without its put, the delete of a conversion would remove a review that the dump has.
             Predicate<RecordComparison.Difference> isBlockedDelete = difference -> difference.dumpValue() == null
                     && AscendingIds.isConvertible(difference.key())
@@ -208,13 +207,31 @@ public final class DiffCommand extends PrintingCommand implements Callable<Integ
                     preconditions.isEmpty() ? null : preconditions,
                     Lists.transform(
                             differences,
-                            difference -> recordTakedowns ? difference.toDelete() : difference.toOperation()));
+                            difference -> recordTakedowns ? difference.toDelete() : difference.toOperation()),
+                    null,
+                    exportVersion,
+                    hasRestorableDeletes ? true : null);
             lines.append(Json.encodeLine(transaction)).append('\n');
         }
         Files.writeString(pendingFile, lines, StandardOpenOption.CREATE, StandardOpenOption.APPEND);
-        hasPendingTransactions = true;
         batch.clear();
         batchBytes = 0;
+    }
+
+    /** Returns the converted keys that get the value of a stored form. That value is published already. */
+    private Set<RecordApi.CompanyKey> listUnchangedConversions() {
+        Map<RecordApi.CompanyKey, RecordComparison.Difference> differences =
+                Maps.uniqueIndex(batch, RecordComparison.Difference::toCompanyKey);
+        Set<RecordApi.CompanyKey> keys = new HashSet<>();
+        for (RecordComparison.Difference delete : batch) {
+            if (delete.dumpValue() == null && AscendingIds.isConvertible(delete.key())) {
+                RecordComparison.Difference put = differences.get(toConvertedKey(delete));
+                if (put != null && put.addsValueOf(delete)) {
+                    keys.add(put.toCompanyKey());
+                }
+            }
+        }
+        return keys;
     }
 
     /** {@code blockedDeletes} are those of the stored reviews whose converted key is in {@code removedKeys}. */
@@ -228,7 +245,7 @@ public final class DiffCommand extends PrintingCommand implements Callable<Integ
                 printNotice("'" + key.key() + "' of " + key.company() + " was taken down");
                 skippedCount++;
             } else {
-                // The origin records both causes as the same delete.
+                // Before log format 6, the origin recorded both causes as the same delete.
                 printNotice("'" + deletes.getFirst().key() + "' of " + key.company()
                         + " is published, but stays unconverted: '" + key.key()
                         + "' was taken down, or was deleted when its id was converted back");

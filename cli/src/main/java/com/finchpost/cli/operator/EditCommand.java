@@ -24,12 +24,7 @@ abstract class EditCommand extends PrintingCommand {
     final void commitTransaction(
             AdminOptions admin, Transaction transaction, String confirmation, Set<Guard> guards, String retryAdvice)
             throws IOException, InterruptedException {
-        WriteResult result;
-        try (EventLoops eventLoops = EventLoops.create(1);
-                WriteClient client = WriteClient.create(
-                        admin.readConfig(), eventLoops, WriteClient.DEFAULT_RETRY_DURATION, guards)) {
-            result = client.writeTransactions(List.of(transaction)).getFirst();
-        }
+        WriteResult result = sendTransaction(admin, transaction, guards);
         String reason = transaction
                 .findFailedPrecondition(result)
                 .map(EditCommand::describeFailure)
@@ -37,6 +32,11 @@ abstract class EditCommand extends PrintingCommand {
                         .findRefusedOperation(transaction, result)
                         .map(put -> "'%s' of %s was taken down (--allow-reused-id accepts it)"
                                 .formatted(put.key(), CompanyId.parse(put.company()))))
+                .or(() -> Guard.EMPTY_COMPANIES
+                        .findRefusedOperation(transaction, result)
+                        .map(delete -> CompanyId.parse(delete.company())
+                                + " had no score or review; check the spelling and the subdomain"
+                                + " (if an earlier edit removed them, they now stay removed)"))
                 .orElse(result.reason());
         switch (result.outcome()) {
             case ACKNOWLEDGED -> {
@@ -53,8 +53,17 @@ abstract class EditCommand extends PrintingCommand {
         }
     }
 
+    static WriteResult sendTransaction(AdminOptions admin, Transaction transaction, Set<Guard> guards)
+            throws IOException, InterruptedException {
+        try (EventLoops eventLoops = EventLoops.create(1);
+                WriteClient client = WriteClient.create(
+                        admin.readConfig(), eventLoops, WriteClient.DEFAULT_RETRY_DURATION, guards)) {
+            return client.writeTransactions(List.of(transaction)).getFirst();
+        }
+    }
+
     /** A missing review is often named by its database id, while its record has the converted id. */
-    private static String describeFailure(Precondition precondition) {
+    static String describeFailure(Precondition precondition) {
         String key = precondition.key();
         boolean mayNeedConversion = Boolean.TRUE.equals(precondition.exists())
                 && key.startsWith(CompanyKeys.REVIEW_PREFIX)

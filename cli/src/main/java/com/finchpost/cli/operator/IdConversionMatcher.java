@@ -66,10 +66,10 @@ final class IdConversionMatcher implements AutoCloseable {
         }
         String key = difference.key();
         if (difference.dumpValue() == null && (AscendingIds.isConvertible(key) || AscendingIds.isConverted(key))) {
-            // A delete does not need the stored value. That of a converted key waits for checkDirection of later keys.
+            // The delete of a converted key waits for checkDirection of later keys.
             unmatched.put(
                     AscendingIds.isConverted(key) ? key : AscendingIds.complementKey(key),
-                    new RecordComparison.Difference(difference.company(), key, "", null));
+                    difference.toDigestedDelete());
         } else if (difference.storedValue() == null && AscendingIds.isConverted(key)) {
             unmatched.put(key, difference);
             if (AscendingIds.listForms(key).getLast().compareTo(key) < 0) {
@@ -134,7 +134,7 @@ final class IdConversionMatcher implements AutoCloseable {
         return new String(encoded, StandardCharsets.UTF_8);
     }
 
-    /** A conversion's delete counts as a takedown of the old key, so its reversal would delete the review and put nothing. */
+    /** A forgotten {@code --ascending-ids} must not convert every id back. */
     private void checkDirection(RecordComparison.Difference difference) {
         String key = difference.key();
         if ((difference.storedValue() == null && AscendingIds.isConvertible(key))

@@ -14,6 +14,7 @@ import com.finchpost.protocol.write.Precondition;
 import com.finchpost.store.bulk.ImportRecord;
 import com.google.common.base.Strings;
 import com.google.common.base.Utf8;
+import java.nio.charset.StandardCharsets;
 import java.util.Iterator;
 import java.util.Objects;
 import java.util.Optional;
@@ -28,6 +29,7 @@ final class RecordComparison {
     private @Nullable ImportRecord nextDumped;
     private @Nullable StoredRecord nextStored;
     private @Nullable CompanyId company;
+    private boolean isCompanyInDump;
 
     /** One key whose values differ. A null value is an absent record. */
     record Difference(
@@ -43,11 +45,25 @@ final class RecordComparison {
             return Operation.ofDelete(company.toString(), key);
         }
 
+        /** Replaces the stored value of a deleted record, which its delete does not need, with a digest. */
+        Difference toDigestedDelete() {
+            return new Difference(company, key, digestValue(requireNonNull(storedValue)), null);
+        }
+
+        /** Returns whether this adds the value that {@code digestedDelete} removes. */
+        boolean addsValueOf(Difference digestedDelete) {
+            return dumpValue != null && digestValue(dumpValue).equals(digestedDelete.storedValue);
+        }
+
+        private static String digestValue(String value) {
+            return Hash.digest(value.getBytes(StandardCharsets.UTF_8)).toBase64();
+        }
+
         boolean isMissingReview() {
             return storedValue == null && key.startsWith(CompanyKeys.REVIEW_PREFIX);
         }
 
-        /** A put must not undo an edit that was made after the export. {@code write} guards a delete by itself. */
+        /** Names the changed record in a refusal. A delete has only the transaction's {@code if_unchanged_since}. */
         Optional<Precondition> toPrecondition() {
             return dumpValue == null
                     ? Optional.empty()
@@ -104,6 +120,14 @@ final class RecordComparison {
         }
         // A database need not know the aliases and rules that moderators manage by command.
         boolean isUnlistedRedirect = dumpValue == null && key.sortKey().equals(Redirect.SORT_KEY);
+        if (isUnlistedRedirect
+                && isCompanyInDump
+                && Redirect.decode(storedValue) instanceof Redirect.Alias(String target)) {
+            // The origin would refuse the puts under the alias, but accept the deletes of their copies at the target.
+            throw new IllegalArgumentException(
+                    "the dump has records of %s, which is an alias of %s; list them under %2$s, or remove the alias"
+                            .formatted(current, target));
+        }
         return isUnlistedRedirect || Objects.equals(storedValue, dumpValue)
                 ? null
                 : new Difference(current, key.sortKey().toUtf8(), storedValue, dumpValue);
@@ -114,10 +138,11 @@ final class RecordComparison {
         if (company == null || !company.partitionHash().equals(hash)) {
             CompanyId stored =
                     nextStored != null && nextStored.key().partitionHash().equals(hash) ? nextStored.company() : null;
-            String dumpName =
-                    nextDumped != null && nextDumped.key().partitionHash().equals(hash)
-                            ? Strings.emptyToNull(nextDumped.name())
-                            : null;
+            isCompanyInDump =
+                    nextDumped != null && nextDumped.key().partitionHash().equals(hash);
+            String dumpName = isCompanyInDump
+                    ? Strings.emptyToNull(requireNonNull(nextDumped).name())
+                    : null;
             if (stored != null && stored.name() == null && dumpName != null) {
                 nameListener.accept(dumpName);
             }

@@ -1,6 +1,7 @@
 package com.finchpost.cli.operator;
 
 import static com.google.common.base.Preconditions.checkArgument;
+import static java.util.Objects.requireNonNull;
 
 import com.finchpost.cli.terminal.ReasonOption;
 import com.finchpost.cli.terminal.TakedownOptions;
@@ -11,9 +12,14 @@ import com.finchpost.protocol.company.CompanyId;
 import com.finchpost.protocol.company.CompanyKeys;
 import com.finchpost.protocol.write.Guard;
 import com.finchpost.protocol.write.Operation;
+import com.finchpost.protocol.write.Precondition;
 import com.finchpost.protocol.write.Transaction;
+import com.finchpost.protocol.write.WriteResult;
 import com.finchpost.store.bulk.InputRules;
 import java.io.IOException;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ArgGroup;
@@ -62,9 +68,9 @@ public final class ReviewCommand extends EditCommand {
             @Parameters(index = "1", paramLabel = "ID", description = ID_DESCRIPTION) String id)
             throws IOException, InterruptedException {
         String key = edit.parseKey(id);
-        commitTransaction(
-                edit.admin,
-                edit.createTransaction(edit.createPut(key, edit.checkReview(value.readValue())), true),
+        changeReview(
+                edit,
+                edit.createPut(key, edit.checkReview(value.readValue())),
                 "Corrected " + key + " of " + edit.getCompany());
     }
 
@@ -74,9 +80,9 @@ public final class ReviewCommand extends EditCommand {
             @Parameters(index = "1", paramLabel = "ID", description = ID_DESCRIPTION) String id)
             throws IOException, InterruptedException {
         String key = edit.parseKey(id);
-        commitTransaction(
-                edit.admin,
-                edit.createTransaction(Operation.ofDelete(edit.getCompany().toString(), key), true),
+        changeReview(
+                edit,
+                Operation.ofDelete(edit.getCompany().toString(), key),
                 "Removed " + key + " of " + edit.getCompany());
     }
 
@@ -93,12 +99,35 @@ public final class ReviewCommand extends EditCommand {
             throws IOException, InterruptedException {
         CompanyId company = allowPath ? CompanyId.parse(input) : InputRules.DEFAULT.parseCompany(input);
         RecordApi.CompanySummary current = admin.fetchCompany(company);
-        checkArgument(
-                current.recordCount() > 0, "%s had no score or review; check the spelling and the subdomain", company);
         String records = "every record of %s (%d reviews, %s)"
                 .formatted(company, current.reviewCount(), current.score() == null ? "no score" : "the score");
         takedown.confirmTakedown(current.recordCount(), records);
         commitTransaction(
-                admin, reason.addReason(Transaction.of(Operation.ofDeleteCompany(input))), "Removed " + records);
+                admin,
+                reason.addReason(Transaction.of(Operation.ofDeleteCompany(input))),
+                "Removed " + records,
+                EnumSet.allOf(Guard.class),
+                "look the company up before you repeat it");
+    }
+
+    /** Sends {@code operation} even if its score is invalid: should a mistake have removed the review, it must stay removed. */
+    private void changeReview(ReviewEditOptions edit, Operation operation, String confirmation)
+            throws IOException, InterruptedException {
+        Transaction transaction;
+        try {
+            transaction = edit.createTransaction(operation, true);
+        } catch (IllegalArgumentException invalidScore) {
+            // The contradictory preconditions ensure a refusal, which the origin records for an absent review.
+            Precondition exists = new Precondition(operation.company(), requireNonNull(operation.key()), true, null);
+            Precondition isAbsent = new Precondition(exists.company(), exists.key(), false, null);
+            Transaction refused = new Transaction(null, List.of(exists, isAbsent), List.of(operation));
+            WriteResult result = sendTransaction(edit.admin, refused, Guard.DEFAULTS);
+            checkArgument(
+                    !refused.findFailedPrecondition(result).equals(Optional.of(exists)),
+                    "%s; nothing was changed",
+                    describeFailure(exists));
+            throw invalidScore;
+        }
+        commitTransaction(edit.admin, transaction, confirmation);
     }
 }

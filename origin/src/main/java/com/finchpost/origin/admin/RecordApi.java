@@ -15,6 +15,10 @@ public final class RecordApi {
     static final String REDIRECTS_PATH = "/v1/admin/redirects";
     static final String NAMES_PATH = "/v1/admin/names";
     static final String REMOVED_KEYS_PATH = "/v1/admin/removed-keys";
+
+    /** Omits the reviews that only a move or a restorable delete removed. */
+    static final String TAKEDOWNS_ONLY_PARAMETER = "takedowns_only";
+
     static final String NEW_REVIEWS_PATH = "/v1/admin/new-reviews";
 
     /** Also lists median reviews without an integer id, which the {@code write} of release 0.6.0 would report as conflicts. */

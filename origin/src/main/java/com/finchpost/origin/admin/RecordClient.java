@@ -69,10 +69,14 @@ public final class RecordClient implements AutoCloseable {
         return aliases;
     }
 
+    public int fetchLogFormat() throws IOException, InterruptedException {
+        return client.fetchJson(RecordApi.LOG_FORMAT_PATH, RecordApi.LogFormatReply.class)
+                .logFormat();
+    }
+
     /** Call before a put of a converted text id. Throws if the origin would accept it after a takedown of the text id. */
     public void requireTextIdForms() throws IOException, InterruptedException {
-        int format = client.fetchJson(RecordApi.LOG_FORMAT_PATH, RecordApi.LogFormatReply.class)
-                .logFormat();
+        int format = fetchLogFormat();
         checkState(
                 format >= LogFormat.TEXT_ID_FORMS,
                 "converted text ids need log format %s, or they could undo a takedown, but it is %s"
@@ -81,10 +85,13 @@ public final class RecordClient implements AutoCloseable {
                 format);
     }
 
-    /** Returns those of {@code keys} whose put would undo a takedown. */
+    /** Returns those of {@code keys} whose put would undo a takedown. A move or a restorable delete is none. */
     public List<RecordApi.CompanyKey> selectRemovedKeys(List<RecordApi.CompanyKey> keys)
             throws IOException, InterruptedException {
-        return client.queryJson(RecordApi.REMOVED_KEYS_PATH, new RecordApi.KeyList(keys), RecordApi.KeyList.class)
+        return client.queryJson(
+                        RecordApi.REMOVED_KEYS_PATH + "?" + RecordApi.TAKEDOWNS_ONLY_PARAMETER + "=1",
+                        new RecordApi.KeyList(keys),
+                        RecordApi.KeyList.class)
                 .keys();
     }
 

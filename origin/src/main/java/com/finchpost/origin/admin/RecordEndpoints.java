@@ -8,7 +8,7 @@ import com.finchpost.origin.control.JsonBodies;
 import com.finchpost.origin.index.CompanyRecords;
 import com.finchpost.origin.log.LogEntry;
 import com.finchpost.origin.moderation.AuditTrail;
-import com.finchpost.origin.moderation.RemovedKeys;
+import com.finchpost.origin.moderation.TakedownGuard;
 import com.finchpost.origin.state.StateHead;
 import com.finchpost.origin.write.SignedVersionWatch;
 import com.finchpost.protocol.VerificationException;
@@ -117,10 +117,13 @@ public final class RecordEndpoints {
         state.authenticateAfterBarrier(request, Credential.Role.MODERATOR);
         List<RecordApi.CompanyKey> keys =
                 JsonBodies.decodeRequest(request, RecordApi.KeyList.class).keys();
+        boolean allowsWithdrawn = request.getLongParameter(RecordApi.TAKEDOWNS_ONLY_PARAMETER, 0) != 0;
         try (StoreSnapshot snapshot = state.openCurrentSnapshot()) {
+            TakedownGuard guard = TakedownGuard.of(snapshot);
             return JsonBodies.createResponse(new RecordApi.KeyList(keys.stream()
-                    .filter(key -> RemovedKeys.wasRemoved(
-                            snapshot, JsonBodies.validateInput(() -> CompanyKeys.parseKey(key.company(), key.key()))))
+                    .filter(key -> guard.refusesPut(
+                            JsonBodies.validateInput(() -> CompanyKeys.parseKey(key.company(), key.key())),
+                            allowsWithdrawn))
                     .toList()));
         }
     }

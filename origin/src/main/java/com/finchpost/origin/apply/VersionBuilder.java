@@ -10,7 +10,6 @@ import com.finchpost.origin.index.IndexBackfill;
 import com.finchpost.origin.index.ReviewChanges;
 import com.finchpost.origin.journal.OutcomeJournal;
 import com.finchpost.origin.journal.RemovalJournal;
-import com.finchpost.origin.log.Annotation;
 import com.finchpost.origin.log.EncodedTransaction;
 import com.finchpost.origin.log.LogEntry;
 import com.finchpost.origin.log.LogFormat;
@@ -21,6 +20,7 @@ import com.finchpost.origin.moderation.ModerationTables;
 import com.finchpost.origin.moderation.RemovalIndex;
 import com.finchpost.origin.moderation.RemovedKeys;
 import com.finchpost.origin.moderation.TakedownGuard;
+import com.finchpost.origin.moderation.TransactionGuards;
 import com.finchpost.origin.moderation.UnrecordedEdits;
 import com.finchpost.origin.outcome.Outcome;
 import com.finchpost.origin.outcome.OutcomeTable;
@@ -119,8 +119,6 @@ final class VersionBuilder {
         this.removalIndex = removalIndex;
         this.keySource = keySource;
         commandLedger = new CommandLedger(committer);
-        takedownGuard = new TakedownGuard(
-                committer::getTransaction, this::readCurrentRecords, unsealedDeletions, this::getLogFormat);
         sealedControl = store.readControlState();
         control = sealedControl;
         layout = control.sharding().getLayout(store.initialLayout());
@@ -129,6 +127,12 @@ final class VersionBuilder {
         logFormat = LogFormat.read(committer.getTransaction());
         indexBackfill = new IndexBackfill(committer.getTransaction());
         aliasIndex = new AliasIndex(committer.getTransaction());
+        takedownGuard = new TakedownGuard(
+                committer::getTransaction,
+                this::readCurrentRecords,
+                unsealedDeletions,
+                this::getLogFormat,
+                aliasIndex::listAliases);
         sealedTopTree = committer.getTransaction().computeTopTree(TreeId.DATA);
     }
 
@@ -157,7 +161,8 @@ final class VersionBuilder {
     }
 
     void upgradeLogFormat(int format) {
-        if (logFormat < LogFormat.EDIT_VERSIONS && format >= LogFormat.EDIT_VERSIONS) {
+        if (IntStream.of(LogFormat.EDIT_VERSIONS, LogFormat.TAKEDOWN_RECORDS)
+                .anyMatch(step -> logFormat < step && format >= step)) {
             UnrecordedEdits.recordLastVersion(committer.getTransaction(), head.version() + 1);
         }
         logFormat = Math.max(logFormat, format);
@@ -188,6 +193,10 @@ final class VersionBuilder {
             Bytes earlierOutcome = pendingOutcomes.getOrDefault(candidate.id(), sealedOutcomes.get(candidate.id()));
             if (earlierOutcome != null) {
                 outcomes.add(OutcomeTable.decodeEntry(candidate, earlierOutcome));
+                if (logFormat >= LogFormat.TAKEDOWN_RECORDS
+                        && outcomes.getLast().isRefusal()) {
+                    recordRefusal(createGuards(candidate), outcomes.getLast());
+                }
             } else {
                 outcomes.add(executeTransaction(candidate));
                 // A refusal is stored too: otherwise a delayed duplicate could apply after the caller saw "refused".
@@ -320,37 +329,18 @@ final class VersionBuilder {
     }
 
     private Outcome executeTransaction(EncodedTransaction candidate) {
-        if (!candidate.conditions().isEmpty()) {
-            applyDeferredMutations();
+        TransactionGuards guards = createGuards(candidate);
+        Outcome refusal = findRefusal(candidate, guards);
+        if (refusal == null && logFormat >= LogFormat.GUARDS) {
+            refusal = reserveDeletionHeap(candidate);
         }
-        for (int index = 0; index < candidate.conditions().size(); index++) {
-            if (!candidate.conditions().get(index).isMetIn(committer.getTransaction())) {
-                recordFailedTakedowns(candidate);
-                return new Outcome(Outcome.Kind.PRECONDITION_FAILED, index);
-            }
+        if (refusal != null) {
+            recordRefusal(guards, refusal);
+            return refusal;
         }
-        if (logFormat >= LogFormat.GUARDS) {
-            Outcome refusal = findGuardViolation(candidate);
-            if (refusal == null && logFormat >= LogFormat.ALIASES) {
-                refusal = aliasIndex.findViolation(candidate.mutations(), this::readCurrentRecords);
-            }
-            if (refusal != null) {
-                return refusal;
-            }
-            long heapBytes = DeletionLimits.estimateHeapBytes(candidate.mutations(), this::readCurrentRecords);
-            if (heapBytes > DeletionLimits.MAX_TRANSACTION_HEAP_BYTES) {
-                return new Outcome(Outcome.Kind.DELETION_TOO_LARGE, 0);
-            }
-            deletionHeapBytes += heapBytes;
-            pendingBytes += heapBytes;
-        }
+        guards.recordAcceptance(committer.getTransaction());
         for (Mutation mutation : candidate.mutations()) {
-            RemovedKeys.findRemovedKey(mutation).ifPresent(removed -> {
-                removalIndex.recordRemoval(committer.getTransaction(), removed);
-                if (logFormat >= LogFormat.REMOVAL_JOURNAL) {
-                    journalRemoval(removed);
-                }
-            });
+            RemovedKeys.findRemovedKey(mutation).ifPresent(this::recordRemoval);
             recordEditVersion(mutation);
             addMutation(mutation);
             if (logFormat >= LogFormat.REVIEW_INDEXES) {
@@ -364,26 +354,35 @@ final class VersionBuilder {
         return new Outcome(Outcome.Kind.APPLIED, head.version() + 1);
     }
 
-    /** Like preconditions, guards see the state before the transaction, so it may delete and put a record to replace it. */
-    private @Nullable Outcome findGuardViolation(EncodedTransaction candidate) {
-        Annotation annotation = candidate.annotation();
-        if (annotation == null || !annotation.isGuarded()) {
-            return null;
-        }
-        Set<Hash> changedCompanies = new HashSet<>();
-        for (int index = 0; index < candidate.mutations().size(); index++) {
-            Mutation mutation = candidate.mutations().get(index);
-            Outcome.Kind refusal = checkEditedKey(mutation, annotation);
-            if (refusal != null) {
-                return new Outcome(refusal, index);
-            }
-            if (changedCompanies.add(mutation.partitionHash())
-                    && annotation.guards().contains(Guard.EMPTY_COMPANIES)
-                    && mutation instanceof Mutation.DeletePartition
-                    && countCurrentRecords(mutation.partitionHash()) == 0) {
-                return new Outcome(Outcome.Kind.EMPTY_COMPANY, index);
+    private TransactionGuards createGuards(EncodedTransaction candidate) {
+        return new TransactionGuards(takedownGuard, removalIndex, candidate, head.version() + 1);
+    }
+
+    private void recordRefusal(TransactionGuards guards, Outcome refusal) {
+        guards.recordRefusal(committer.getTransaction(), refusal).forEach(this::recordRemoval);
+    }
+
+    private @Nullable Outcome findRefusal(EncodedTransaction candidate, TransactionGuards guards) {
+        for (int index = 0; index < candidate.conditions().size(); index++) {
+            if (!candidate.conditions().get(index).isMetIn(readCurrentRecords())) {
+                return new Outcome(Outcome.Kind.PRECONDITION_FAILED, index);
             }
         }
+        Outcome refusal = logFormat >= LogFormat.GUARDS ? guards.findViolation() : null;
+        if (refusal == null && logFormat >= LogFormat.ALIASES) {
+            refusal = aliasIndex.findViolation(candidate.mutations(), this::readCurrentRecords);
+        }
+        return refusal;
+    }
+
+    /** Returns the refusal if the company deletions of {@code candidate} exceed the limit. */
+    private @Nullable Outcome reserveDeletionHeap(EncodedTransaction candidate) {
+        long heapBytes = DeletionLimits.estimateHeapBytes(candidate.mutations(), this::readCurrentRecords);
+        if (heapBytes > DeletionLimits.MAX_TRANSACTION_HEAP_BYTES) {
+            return new Outcome(Outcome.Kind.DELETION_TOO_LARGE, 0);
+        }
+        deletionHeapBytes += heapBytes;
+        pendingBytes += heapBytes;
         return null;
     }
 
@@ -400,22 +399,6 @@ final class VersionBuilder {
                 .toList();
     }
 
-    private Outcome.@Nullable Kind checkEditedKey(Mutation mutation, Annotation annotation) {
-        RecordKey key = EditVersions.getEditedKey(mutation);
-        Long version = annotation.ifUnchangedSince();
-        if (version == null) {
-            boolean isRefused = mutation instanceof Mutation.Put
-                    && annotation.guards().contains(Guard.TAKEDOWNS)
-                    && removalIndex.mightBeTakenDown(key)
-                    && takedownGuard.isTakenDown(key);
-            return isRefused ? Outcome.Kind.TAKEN_DOWN : null;
-        }
-        if (!EditVersions.wasEditedAfter(committer.getTransaction(), key, version)) {
-            return UnrecordedEdits.existAfter(committer.getTransaction(), version) ? Outcome.Kind.EDITED_LATER : null;
-        }
-        return mutation instanceof Mutation.Put && isAbsent(key) ? Outcome.Kind.TAKEN_DOWN : Outcome.Kind.EDITED_LATER;
-    }
-
     private void recordEditVersion(Mutation mutation) {
         if (logFormat >= LogFormat.EDIT_VERSIONS) {
             EditVersions.recordEdit(
@@ -423,24 +406,16 @@ final class VersionBuilder {
         }
     }
 
-    /** The takedown of a review that a mistake has removed fails, but the mistake's revert must not restore that review. */
-    private void recordFailedTakedowns(EncodedTransaction failed) {
-        failed.mutations().stream()
-                .filter(mutation -> mutation instanceof Mutation.Delete delete && isAbsent(delete.key()))
-                .forEach(this::recordEditVersion);
-    }
-
-    private boolean isAbsent(RecordKey key) {
-        return readCurrentRecords().findLeaf(TreeId.DATA, key) == null;
-    }
-
     private WriteTransaction readCurrentRecords() {
         applyDeferredMutations();
         return committer.getTransaction();
     }
 
-    private int countCurrentRecords(Hash company) {
-        return new CompanyRecords(readCurrentRecords(), company).countWrittenRecords();
+    private void recordRemoval(RecordKey removed) {
+        removalIndex.recordRemoval(committer.getTransaction(), removed);
+        if (logFormat >= LogFormat.REMOVAL_JOURNAL) {
+            journalRemoval(removed);
+        }
     }
 
     private void journalRemoval(RecordKey removed) {
@@ -455,7 +430,7 @@ final class VersionBuilder {
         } else if (logFormat >= LogFormat.GUARDS) {
             unsealedDeletions.add(removed);
             // Otherwise a reinstated company would count as deleted again once it loses its last record.
-            if (RemovedKeys.containsCompany(committer.getTransaction(), company) && countCurrentRecords(company) > 0) {
+            if (RemovedKeys.containsCompany(committer.getTransaction(), company) && takedownGuard.hasContent(company)) {
                 Bytes companyDigest = RemovedKeys.digestKey(new RecordKey(company, Bytes.EMPTY));
                 RemovedKeys.recordReinstatement(committer.getTransaction(), companyDigest);
                 reinstatementDigests.add(Longs.fromByteArray(companyDigest.array()));

@@ -27,11 +27,15 @@ public record Annotation(
         Bytes reason,
         List<Bytes> companyNames,
         Set<Guard> guards,
-        @Nullable Long ifUnchangedSince) {
+        @Nullable Long ifUnchangedSince,
+        boolean hasRestorableDeletes) {
     private static final List<Guard> GUARDS_BY_BIT = List.of(Guard.TAKEDOWNS, Guard.EMPTY_COMPANIES);
 
     /** The guard bit that announces {@link #ifUnchangedSince}. Needs {@link LogFormat#EDIT_VERSIONS}. */
     private static final int VERSION_BIT = 1 << GUARDS_BY_BIT.size();
+
+    /** Needs {@link LogFormat#TAKEDOWN_RECORDS}. */
+    private static final int RESTORABLE_BIT = 2 * VERSION_BIT;
 
     /** For a valid {@code transaction}. */
     public static Annotation of(Transaction transaction) {
@@ -45,31 +49,33 @@ public record Annotation(
                         .map(Bytes::ofUtf8)
                         .toList(),
                 Set.of(),
-                transaction.ifUnchangedSince());
+                transaction.ifUnchangedSince(),
+                transaction.hasRestorableDeletes());
     }
 
     /** Any guard needs {@link LogFormat#GUARDS}. */
     public Annotation withGuards(Set<Guard> newGuards) {
-        return new Annotation(reason, companyNames, newGuards, ifUnchangedSince);
+        return new Annotation(reason, companyNames, newGuards, ifUnchangedSince, hasRestorableDeletes);
     }
 
     public boolean isGuarded() {
-        return !guards.isEmpty() || ifUnchangedSince != null;
+        return !guards.isEmpty() || ifUnchangedSince != null || hasRestorableDeletes;
     }
 
     Annotation readGuards(ByteReader reader) throws VerificationException {
-        int bits = reader.readVarint(2 * VERSION_BIT - 1);
+        int bits = reader.readVarint(2 * RESTORABLE_BIT - 1);
         return new Annotation(
                 reason,
                 companyNames,
                 GUARDS_BY_BIT.stream()
                         .filter(guard -> (bits & getBit(guard)) != 0)
                         .collect(Sets.toImmutableEnumSet()),
-                (bits & VERSION_BIT) == 0 ? null : reader.readLong());
+                (bits & VERSION_BIT) == 0 ? null : reader.readLong(),
+                (bits & RESTORABLE_BIT) != 0);
     }
 
     void writeGuards(ByteWriter writer) {
-        int bits = guards.stream().mapToInt(Annotation::getBit).sum();
+        int bits = guards.stream().mapToInt(Annotation::getBit).sum() | (hasRestorableDeletes ? RESTORABLE_BIT : 0);
         if (ifUnchangedSince == null) {
             writer.writeU8(bits);
         } else {
@@ -82,7 +88,8 @@ public record Annotation(
     }
 
     static Annotation read(ByteReader reader) throws VerificationException {
-        return new Annotation(reader.readVarintPrefixed(reader.getRemaining()), readNames(reader), Set.of(), null);
+        return new Annotation(
+                reader.readVarintPrefixed(reader.getRemaining()), readNames(reader), Set.of(), null, false);
     }
 
     static List<Bytes> readNames(ByteReader reader) throws VerificationException {

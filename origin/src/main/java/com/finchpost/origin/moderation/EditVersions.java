@@ -4,19 +4,21 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.finchpost.protocol.codec.ByteWriter;
 import com.finchpost.protocol.codec.Bytes;
+import com.finchpost.protocol.codec.Hash;
 import com.finchpost.protocol.tree.Mutation;
 import com.finchpost.protocol.tree.RecordKey;
 import com.finchpost.store.StoreReader;
 import com.finchpost.store.WriteTransaction;
 import com.google.common.primitives.Longs;
-import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
- * The version of each record's last put or delete, and of each company's last deletion, for a transaction's {@code
+ * The version of each record's last put or delete, and of each company's last deletion and last edit, for a transaction's {@code
  * if_unchanged_since}. A value cannot show an edit that left it as it was. All forms of a review's id share a row.
  */
 public final class EditVersions {
     private static final byte[] PREFIX = "edit/".getBytes(UTF_8);
+    private static final byte[] COMPANY_PREFIX = "company-edit/".getBytes(UTF_8);
 
     private EditVersions() {}
 
@@ -35,9 +37,30 @@ public final class EditVersions {
 
     /** Returns whether {@code key} was edited, or its company deleted, after {@code version}. */
     public static boolean wasEditedAfter(StoreReader store, RecordKey key, long version) {
-        return Stream.of(key, new RecordKey(key.partitionHash(), Bytes.EMPTY))
-                .map(edited -> store.getMetadata(encodeKey(edited)))
-                .anyMatch(row -> row != null && Longs.fromByteArray(row.array()) > version);
+        return isAfter(store.getMetadata(encodeKey(key)), version)
+                || wasCompanyDeletedAfter(store, key.partitionHash(), version);
+    }
+
+    static boolean wasCompanyDeletedAfter(StoreReader store, Hash company, long version) {
+        return isAfter(store.getMetadata(encodeKey(new RecordKey(company, Bytes.EMPTY))), version);
+    }
+
+    /** Records that a transaction with any operation on {@code company} applied. */
+    static void recordCompanyEdit(WriteTransaction store, Hash company, long version) {
+        store.putMetadata(encodeCompanyKey(company), Bytes.wrap(Longs.toByteArray(version)));
+    }
+
+    static boolean wasCompanyEditedAfter(StoreReader store, Hash company, long version) {
+        return isAfter(store.getMetadata(encodeCompanyKey(company)), version);
+    }
+
+    private static boolean isAfter(@Nullable Bytes row, long version) {
+        return row != null && Longs.fromByteArray(row.array()) > version;
+    }
+
+    private static Bytes encodeCompanyKey(Hash company) {
+        return Bytes.wrap(
+                new ByteWriter().writeBytes(COMPANY_PREFIX).writeHash(company).toByteArray());
     }
 
     private static Bytes encodeKey(RecordKey key) {

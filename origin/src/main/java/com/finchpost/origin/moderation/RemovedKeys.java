@@ -2,7 +2,6 @@ package com.finchpost.origin.moderation;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.finchpost.origin.log.LogFormat;
 import com.finchpost.protocol.codec.ByteWriter;
 import com.finchpost.protocol.codec.Bytes;
 import com.finchpost.protocol.codec.Hash;
@@ -14,7 +13,6 @@ import com.finchpost.store.WriteTransaction;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
 
 /**
  * The keys that were ever deleted, for the {@link TakedownGuard}. An empty sort key
@@ -31,7 +29,7 @@ public final class RemovedKeys {
 
     /** Returns whether the {@link TakedownGuard} refuses a put of {@code key}. */
     public static boolean wasRemoved(StoreReader store, RecordKey key) {
-        return new TakedownGuard(() -> store, () -> store, Set.of(), () -> LogFormat.read(store)).isTakenDown(key);
+        return TakedownGuard.of(store).refusesPut(key, false);
     }
 
     /** Returns whether any of {@code keys}, which all belong to {@code company}, was ever deleted. */

@@ -6,7 +6,7 @@ import com.finchpost.store.WriteTransaction;
 import com.google.common.primitives.Longs;
 
 /**
- * The last version whose edits {@link EditVersions} may lack: that of the upgrade to its log format, or of a restore from
+ * The last version whose edits {@link EditVersions} may lack: that of the upgrade to log format 5 or 6, or of a restore from
  * mirrors. No record is known to be unchanged since an earlier version.
  */
 public final class UnrecordedEdits {

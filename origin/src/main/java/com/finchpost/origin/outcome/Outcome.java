@@ -25,7 +25,8 @@ public record Outcome(Kind kind, long detail) {
             Kind.DEFERRED,
             Kind.ALIAS_CHAIN,
             Kind.ALIAS_WITH_RECORDS,
-            Kind.EDITED_LATER);
+            Kind.EDITED_LATER,
+            Kind.PUBLISHED_ELSEWHERE);
 
     public enum Kind {
         APPLIED,
@@ -40,7 +41,9 @@ public record Outcome(Kind kind, long detail) {
         /** Not final: company deletions have filled the version, so the rest of the entry must be proposed again. */
         DEFERRED,
         ALIAS_CHAIN,
-        ALIAS_WITH_RECORDS
+        ALIAS_WITH_RECORDS,
+        /** A takedown matches nothing, but its review is stored under another key. */
+        PUBLISHED_ELSEWHERE
     }
 
     public static List<Outcome> decodeAll(byte[] reply) {
@@ -58,6 +61,11 @@ public record Outcome(Kind kind, long detail) {
 
     static Outcome read(ByteReader reader) throws VerificationException {
         return new Outcome(KINDS_BY_TAG.get(reader.readVarint(KINDS_BY_TAG.size() - 1)), reader.readLong());
+    }
+
+    /** Returns whether the transaction was examined, and will never apply under its id. */
+    public boolean isRefusal() {
+        return kind != Kind.APPLIED && kind != Kind.DEFERRED && kind != Kind.CREDENTIAL_REVOKED;
     }
 
     public ByteWriter write(ByteWriter writer) {

@@ -4,14 +4,20 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import com.finchpost.origin.archive.ArchiveReader;
 import com.finchpost.origin.archive.Timeline;
+import com.finchpost.origin.index.CompanyRecords;
 import com.finchpost.origin.log.EncodedTransaction;
 import com.finchpost.origin.log.LogEntry;
 import com.finchpost.origin.moderation.EditVersions;
+import com.finchpost.origin.moderation.TransactionRemovals;
 import com.finchpost.origin.outcome.Outcome;
 import com.finchpost.origin.setup.ArchiveReplay;
 import com.finchpost.origin.setup.LogReplay;
+import com.finchpost.origin.state.StateHead;
 import com.finchpost.protocol.VerificationException;
 import com.finchpost.protocol.codec.Bytes;
+import com.finchpost.protocol.codec.Hash;
+import com.finchpost.protocol.company.CompanyId;
+import com.finchpost.protocol.redirect.Redirect;
 import com.finchpost.protocol.tree.Mutation;
 import com.finchpost.protocol.tree.RecordKey;
 import com.finchpost.protocol.tree.TreeId;
@@ -20,9 +26,11 @@ import com.finchpost.store.StoreSnapshot;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.LinkedHashMap;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
@@ -35,16 +43,26 @@ public final class RevertPlan {
     private final LogReplay replay;
     private final UndoTable table;
 
-    /** The transactions since the last seal that applied or failed a precondition, in order, by id. A repeated id applies only once. */
-    private final Map<Bytes, ExecutedTransaction> unsealedTransactions = new LinkedHashMap<>();
+    /** The transactions since the last seal that applied or were refused, in order. */
+    private final List<ExecutedTransaction> unsealedTransactions = new ArrayList<>();
+
+    /** A repeated id applies only once. */
+    private final Set<Bytes> unsealedAppliedIds = new HashSet<>();
+
+    /** The companies that were taken down when a reverted edit gave them a record. */
+    private final Set<Hash> reinstatedCompanies = new LinkedHashSet<>();
 
     private final Set<String> credentialsInRange = new TreeSet<>();
     private StoreSnapshot sealedRecords;
     private long transactionCount;
 
-    /** The edits to undo. Both versions are inclusive; a null {@code lastVersion} is the archive's last. */
+    /**
+     * The edits to undo. Both versions are inclusive; a null {@code lastVersion} is the archive's last.
+     *
+     * @param ignoredCredentials those whose refused transactions do not count as later edits
+     */
     public record Scope(
-            String credential, long firstVersion, @Nullable Long lastVersion) {
+            String credential, long firstVersion, @Nullable Long lastVersion, Set<String> ignoredCredentials) {
         public Scope {
             checkArgument(
                     lastVersion == null || firstVersion <= lastVersion,
@@ -58,7 +76,19 @@ public final class RevertPlan {
         }
     }
 
-    private record ExecutedTransaction(String credential, List<Mutation> mutations, boolean isApplied) {}
+    public interface PlanConsumer {
+        void acceptPlan(RevertPlan plan) throws IOException, InterruptedException;
+    }
+
+    private record ExecutedTransaction(String credential, EncodedTransaction transaction, boolean isApplied) {}
+
+    /**
+     * A company whose takedown a reverted edit lifted.
+     *
+     * @param endsEmpty whether the reversals leave it no record but {@code finalRedirect}
+     */
+    public record LiftedTakedown(
+            CompanyId company, boolean endsEmpty, @Nullable String finalRedirect) {}
 
     private RevertPlan(Scope scope, LogReplay replay, UndoTable table) {
         this.scope = scope;
@@ -72,8 +102,8 @@ public final class RevertPlan {
      *
      * @throws IllegalArgumentException if the archive does not cover {@code scope}, or has no transaction in it
      */
-    public static void computePlan(ArchiveReader archive, Scope scope, Path directory, Consumer<RevertPlan> consumer)
-            throws IOException {
+    public static void computePlan(ArchiveReader archive, Scope scope, Path directory, PlanConsumer consumer)
+            throws IOException, InterruptedException {
         // An earlier timeline ends in a gap, in which others may have edited the same records.
         Timeline timeline = archive.requireLatestTimeline();
         long oldestVersion = timeline.bases().getFirst().version();
@@ -89,7 +119,7 @@ public final class RevertPlan {
             RevertPlan plan = new RevertPlan(scope, replay, table);
             try {
                 plan.replayLog(archive, timeline);
-                consumer.accept(plan);
+                consumer.acceptPlan(plan);
             } finally {
                 plan.sealedRecords.close();
             }
@@ -106,20 +136,82 @@ public final class RevertPlan {
         return transactionCount;
     }
 
-    /** Visits the reversals by company. Those of the forms of one review id are adjacent. */
-    public void visitReversals(Consumer<Reversal> visitor) {
-        table.visitRuns((key, earlierValue, laterEdit) -> {
-            Bytes stored = sealedRecords.getValue(TreeId.DATA, key);
-            String currentValue = stored == null ? null : stored.toUtf8();
-            if (!Objects.equals(earlierValue, currentValue)) {
-                visitor.accept(new Reversal(
-                        CompanyNames.findCompany(sealedRecords, key.partitionHash()),
-                        key.sortKey().toUtf8(),
-                        earlierValue,
-                        currentValue,
-                        laterEdit));
+    /** Returns when the last version that this plan takes into account was signed. */
+    public long getTimestampMillis() {
+        return StateHead.read(sealedRecords).timestampMillis();
+    }
+
+    /**
+     * Visits the reversals in groups that must apply together: the forms of one id, and the copies of a moved review. Groups
+     * are ordered by the company of their first member, which is one that gets a record back if any does.
+     */
+    public void visitReversals(Consumer<List<Reversal>> visitor) {
+        table.visitGroups(null, (company, undos) -> {
+            List<Reversal> group = listReversals(undos);
+            if (!group.isEmpty() && group.getFirst().company().partitionHash().equals(company)) {
+                visitor.accept(group);
             }
         });
+    }
+
+    /** Omits the companies that have no score or review now, and those that get one back. */
+    public List<LiftedTakedown> listLiftedTakedowns() {
+        List<LiftedTakedown> takedowns = new ArrayList<>();
+        for (Hash company : reinstatedCompanies) {
+            Bytes storedRedirect = sealedRecords.getValue(TreeId.DATA, Redirect.createKey(company));
+            var outcome = new Object() {
+                int remainingCount = new CompanyRecords(sealedRecords, company).countWrittenRecords()
+                        - (storedRedirect == null ? 0 : 1);
+                boolean hasRestoredRecord;
+
+                @Nullable
+                String redirect = storedRedirect == null ? null : storedRedirect.toUtf8();
+            };
+            if (outcome.remainingCount == 0) {
+                continue;
+            }
+            table.visitGroups(company, (_, undos) -> {
+                for (Reversal reversal : listReversals(undos)) {
+                    if (reversal.laterEdit() != null
+                            || !reversal.company().partitionHash().equals(company)) {
+                        continue;
+                    }
+                    if (reversal.key().equals(Redirect.KEY)) {
+                        outcome.redirect = reversal.earlierValue();
+                    } else if (reversal.earlierValue() == null) {
+                        outcome.remainingCount--;
+                    } else {
+                        outcome.hasRestoredRecord = true;
+                    }
+                }
+            });
+            if (!outcome.hasRestoredRecord) {
+                takedowns.add(new LiftedTakedown(
+                        CompanyNames.findCompany(sealedRecords, company),
+                        outcome.remainingCount == 0,
+                        outcome.redirect));
+            }
+        }
+        return takedowns;
+    }
+
+    private List<Reversal> listReversals(List<UndoTable.Undo> undos) {
+        List<Reversal> reversals = new ArrayList<>();
+        for (UndoTable.Undo undo : undos) {
+            Bytes stored = sealedRecords.getValue(TreeId.DATA, undo.key());
+            String currentValue = stored == null ? null : stored.toUtf8();
+            if (!Objects.equals(undo.earlierValue(), currentValue)) {
+                reversals.add(new Reversal(
+                        CompanyNames.findCompany(sealedRecords, undo.key().partitionHash()),
+                        undo.key().sortKey().toUtf8(),
+                        undo.earlierValue(),
+                        currentValue,
+                        undo.laterEdit(),
+                        undo.isCopyEdited()));
+            }
+        }
+        reversals.sort(Comparator.comparing(reversal -> reversal.currentValue() != null));
+        return reversals;
     }
 
     private void replayLog(ArchiveReader archive, Timeline timeline) throws IOException {
@@ -144,21 +236,22 @@ public final class RevertPlan {
         if (entry != null && version >= scope.firstVersion() && decodeEntry(entry) instanceof LogEntry.Batch batch) {
             List<Outcome> outcomes = Outcome.decodeAll(reply);
             for (int position = 0; position < outcomes.size(); position++) {
-                boolean isApplied = outcomes.get(position).equals(new Outcome(Outcome.Kind.APPLIED, version));
-                if (isApplied || outcomes.get(position).kind() == Outcome.Kind.PRECONDITION_FAILED) {
-                    EncodedTransaction transaction = batch.transactions().get(position);
+                EncodedTransaction transaction = batch.transactions().get(position);
+                boolean isApplied = outcomes.get(position).equals(new Outcome(Outcome.Kind.APPLIED, version))
+                        && unsealedAppliedIds.add(transaction.id());
+                if (isApplied || outcomes.get(position).isRefusal()) {
                     String credential = replay.getControl()
                             .findCredential(batch.tokenHash())
                             .orElseThrow()
                             .name();
-                    unsealedTransactions.putIfAbsent(
-                            transaction.id(), new ExecutedTransaction(credential, transaction.mutations(), isApplied));
+                    unsealedTransactions.add(new ExecutedTransaction(credential, transaction, isApplied));
                 }
             }
         }
         if (replay.getVersion() == version) {
             addVersion(version);
             unsealedTransactions.clear();
+            unsealedAppliedIds.clear();
             sealedRecords.close();
             sealedRecords = replay.openSnapshot();
         }
@@ -167,12 +260,14 @@ public final class RevertPlan {
     /** Adds the edits of {@code version}, while {@link #sealedRecords} is still the version before. */
     private void addVersion(long version) {
         UnsealedRecords records = new UnsealedRecords(sealedRecords);
-        for (ExecutedTransaction transaction : unsealedTransactions.values()) {
+        for (ExecutedTransaction transaction : unsealedTransactions) {
             boolean isReverted =
                     scope.containsVersion(version) && transaction.credential().equals(scope.credential());
             if (!transaction.isApplied()) {
-                if (!isReverted) {
-                    addFailedTakedowns(transaction, version, records);
+                if (!isReverted && !scope.ignoredCredentials().contains(transaction.credential())) {
+                    new TransactionRemovals(transaction.transaction())
+                            .listMissedKeys(records::isAbsent)
+                            .forEach(key -> table.addOtherEdit(key, version, transaction.credential()));
                 }
                 continue;
             }
@@ -180,26 +275,22 @@ public final class RevertPlan {
             if (scope.containsVersion(version)) {
                 credentialsInRange.add(transaction.credential());
             }
-            for (Mutation mutation : transaction.mutations()) {
+            for (Mutation mutation : transaction.transaction().mutations()) {
                 RecordKey key = EditVersions.getEditedKey(mutation);
                 if (!isReverted) {
                     table.addOtherEdit(key, version, transaction.credential());
                 } else if (mutation instanceof Mutation.DeletePartition) {
                     records.visitRecords(
-                            mutation.partitionHash(), (deleted, value) -> table.addRevertedEdit(deleted, () -> value));
+                            mutation.partitionHash(), (deleted, value) -> table.addRevertedEdit(deleted, value, null));
+                } else if (mutation instanceof Mutation.Put put) {
+                    if (records.wasCompanyTakenDown(key.partitionHash())) {
+                        reinstatedCompanies.add(key.partitionHash());
+                    }
+                    table.addRevertedEdit(key, records.getValue(key), put.value());
                 } else {
-                    table.addRevertedEdit(key, () -> records.getValue(key));
+                    table.addRevertedEdit(key, records.getValue(key), null);
                 }
                 records.applyMutation(mutation);
-            }
-        }
-    }
-
-    /** The takedown of a review that the mistake has removed fails its precondition, but counts as a later edit. */
-    private void addFailedTakedowns(ExecutedTransaction failed, long version, UnsealedRecords records) {
-        for (Mutation mutation : failed.mutations()) {
-            if (mutation instanceof Mutation.Delete delete && records.getValue(delete.key()) == null) {
-                table.addOtherEdit(delete.key(), version, failed.credential());
             }
         }
     }

@@ -1,6 +1,7 @@
 package com.finchpost.origin.revert;
 
 import com.finchpost.origin.index.CompanyRecords;
+import com.finchpost.origin.moderation.TakedownGuard;
 import com.finchpost.protocol.codec.Bytes;
 import com.finchpost.protocol.codec.Hash;
 import com.finchpost.protocol.tree.Mutation;
@@ -46,6 +47,25 @@ final class UnsealedRecords {
             return change.orElse(null);
         }
         return deletedCompanies.contains(key.partitionHash()) ? null : previous.getValue(TreeId.DATA, key);
+    }
+
+    /** Also true for a company that has had a put since its takedown, earlier in this version. */
+    boolean wasCompanyTakenDown(Hash company) {
+        return deletedCompanies.contains(company) || TakedownGuard.of(previous).isCompanyTakenDown(company);
+    }
+
+    boolean isAbsent(RecordKey key) {
+        if (!key.sortKey().equals(Bytes.EMPTY)) {
+            return getValue(key) == null;
+        }
+        Hash company = key.partitionHash();
+        Map<RecordKey, Optional<Bytes>> changes = changesByCompany.getOrDefault(company, Map.of());
+        return changes.values().stream().noneMatch(Optional::isPresent)
+                && (deletedCompanies.contains(company)
+                        || new CompanyRecords(previous, company).countWrittenRecords()
+                                == changes.keySet().stream()
+                                        .filter(deleted -> previous.findLeaf(TreeId.DATA, deleted) != null)
+                                        .count());
     }
 
     void visitRecords(Hash company, BiConsumer<RecordKey, Bytes> visitor) {

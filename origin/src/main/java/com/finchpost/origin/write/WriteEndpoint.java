@@ -11,6 +11,7 @@ import com.finchpost.origin.time.ClusterTime;
 import com.finchpost.protocol.redirect.Redirect;
 import com.finchpost.protocol.write.Guard;
 import com.finchpost.protocol.write.Operation;
+import com.finchpost.protocol.write.Transaction;
 import com.finchpost.protocol.write.WriteRequest;
 import com.finchpost.protocol.write.WriteResponse;
 import com.finchpost.protocol.write.WriteResult;
@@ -100,11 +101,10 @@ public final class WriteEndpoint {
      */
     private CompletableFuture<List<WriteResult>> executeRequest(
             WriteRequest request, Set<Guard> guards, Credential credential) {
-        if (request.transactions().stream().anyMatch(transaction -> transaction.ifUnchangedSince() != null)) {
-            checkLogFormat(LogFormat.EDIT_VERSIONS);
-        } else {
-            checkLogFormat(LogFormat.MIN_WRITABLE);
-        }
+        checkLogFormat(request.transactions().stream()
+                .mapToInt(WriteEndpoint::getRequiredFormat)
+                .max()
+                .orElse(LogFormat.MIN_WRITABLE));
         if (request.transactions().stream()
                 .flatMap(transaction -> transaction.operations().stream())
                 .anyMatch(WriteEndpoint::isRedirectPut)) {
@@ -118,6 +118,18 @@ public final class WriteEndpoint {
         return execution
                 .execute(this::sealOnlyBulkRequest, executor)
                 .whenComplete((_, _) -> bulkRequestCount.decrementAndGet());
+    }
+
+    private static int getRequiredFormat(Transaction transaction) {
+        if (transaction.hasRestorableDeletes()) {
+            return LogFormat.TAKEDOWN_RECORDS;
+        }
+        if (transaction.ifUnchangedSince() == null) {
+            return LogFormat.MIN_WRITABLE;
+        }
+        return transaction.operations().stream().anyMatch(operation -> operation.op() == Operation.Kind.DELETE_COMPANY)
+                ? LogFormat.TAKEDOWN_RECORDS
+                : LogFormat.EDIT_VERSIONS;
     }
 
     private static boolean isRedirectPut(Operation operation) {

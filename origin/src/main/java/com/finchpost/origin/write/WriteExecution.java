@@ -194,7 +194,7 @@ final class WriteExecution {
             case EDITED_LATER ->
                 WriteResult.ofRefused(
                         id,
-                        "the record of operations[%d] was edited after the version in if_unchanged_since, or that version precedes a restore from mirrors or log format 5"
+                        "the record of operations[%d] was edited after the version in if_unchanged_since, or that version is not signed yet, or precedes a restore from mirrors or the upgrade to log format 6"
                                 .formatted(outcome.detail()));
             case EMPTY_COMPANY -> Guard.EMPTY_COMPANIES.createRefusal(id, outcome.detail());
             case DELETION_TOO_LARGE ->
@@ -209,6 +209,11 @@ final class WriteExecution {
                 WriteResult.ofRefused(
                         id,
                         "operations[%d] would leave an alias with records that no lookup shows; they belong to the alias's target"
+                                .formatted(outcome.detail()));
+            case PUBLISHED_ELSEWHERE ->
+                WriteResult.ofRefused(
+                        id,
+                        "operations[%d] matches nothing, but that review is published under another form of its id, at the target of this alias, or at the company to which it moved; delete the key that a lookup shows"
                                 .formatted(outcome.detail()));
             case DEFERRED -> throw new IllegalStateException("deferred transaction " + id + " was not proposed again");
         };

@@ -67,6 +67,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Tag;
@@ -228,6 +229,54 @@ class OriginStateMachineTest {
 
         assertThat(applyLog("node", log).getLast().manifest().computeHash())
                 .hasToString("f4848f236b9139f79120315d0114e22e4fd95a84deb7497ee5661ec05e213bfa");
+    }
+
+    /** The release of log format 5 yields this manifest, which covers every outcome through the journal. */
+    @Test
+    void randomGuardedLogOfFormat5YieldsThePinnedManifest() throws IOException {
+        Random random = new Random(5);
+        List<LogEntry> log = new ArrayList<>(List.of(new LogEntry.FormatUpgrade(5)));
+        List<String> keys = Stream.of("review/7", "review/R1", "review/8")
+                .flatMap(key -> AscendingIds.listForms(key).stream())
+                .toList();
+        for (int version = 1; version <= 60; version++) {
+            for (int count = 0; count < 50; count++) {
+                int shop = random.nextInt(20);
+                List<Operation> operations = new ArrayList<>();
+                do {
+                    String company = "shop-" + (shop + random.nextInt(2)) + ".example";
+                    String key = keys.get(random.nextInt(keys.size()));
+                    operations.add(
+                            switch (random.nextInt(16)) {
+                                case 0 -> Operation.ofDeleteCompany(company);
+                                case 1 -> Operation.ofPut(company, "redirect", "alias shop-" + shop + ".example");
+                                case 2 -> Operation.ofPut(company, "redirect", "sellers /{seller}");
+                                case 3 -> Operation.ofDelete(company, "redirect");
+                                case 4 -> Operation.ofPut(company, "score", "4");
+                                case 5, 6, 7, 8, 9 -> Operation.ofDelete(company, key);
+                                default -> Operation.ofPut(company, key, "text");
+                            });
+                } while (random.nextBoolean());
+                var condition = new Precondition(
+                        operations.getFirst().company(), keys.get(random.nextInt(keys.size())), true, null);
+                Transaction transaction = new Transaction(
+                        null,
+                        random.nextInt(5) == 0 ? List.of(condition) : null,
+                        operations,
+                        null,
+                        random.nextInt(3) == 0 ? version + 1L - random.nextInt(6) : null);
+                EncodedTransaction encoded = EncodedTransaction.of("id-" + random.nextInt(20_000), transaction);
+                Set<Guard> guards = random.nextInt(3) == 0 ? Set.of() : Set.of(Guard.values());
+                log.add(new AnnotatedBatch(
+                        new LogEntry.Transactions(WRITER.tokenHash(), List.of(encoded)),
+                        List.of(encoded.withAnnotation(
+                                Annotation.of(transaction).withGuards(guards)))));
+            }
+            log.add(createSeal(1_000L * version));
+        }
+
+        assertThat(applyLog("node", log).getLast().manifest().computeHash())
+                .hasToString("a3b7184c4f2af6ad723637dc618c18f5273d00f5bb63788ba8fb7823f8d8fa01");
     }
 
     @Test

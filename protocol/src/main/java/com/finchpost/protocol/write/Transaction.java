@@ -13,6 +13,7 @@ import java.util.Optional;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.annotation.JsonDeserialize;
 
 /**
  * Operations that apply atomically, at most once per {@code id}. It is also one line of {@code edits.jsonl}, where the
@@ -21,13 +22,18 @@ import org.jspecify.annotations.Nullable;
  *
  * @param ifUnchangedSince a version. It replaces {@link Guard#TAKEDOWNS}: the transaction is refused if one of its
  *     records was put or deleted, or its company deleted, in a later version
+ * @param restorableDeletes whether its deletes only follow a dump, so that {@code finchpost diff} may put those reviews again
  */
 public record Transaction(
         @Nullable String id,
         @Nullable List<Precondition> preconditions,
         List<Operation> operations,
         @Nullable String reason,
-        @Nullable Long ifUnchangedSince) {
+
+        @JsonDeserialize(using = VersionDeserializer.class) @Nullable
+        Long ifUnchangedSince,
+
+        @Nullable Boolean restorableDeletes) {
     private static final CharMatcher ID_CHARACTERS = CharMatcher.inRange('!', '~');
     private static final int MAX_ID_LENGTH = 128;
     private static final int MAX_REASON_LENGTH = 1000;
@@ -44,22 +50,38 @@ public record Transaction(
         this(id, preconditions, operations, reason, null);
     }
 
+    public Transaction(
+            @Nullable String id,
+            @Nullable List<Precondition> preconditions,
+            List<Operation> operations,
+            @Nullable String reason,
+            @Nullable Long ifUnchangedSince) {
+        this(id, preconditions, operations, reason, ifUnchangedSince, null);
+    }
+
     public static Transaction of(Operation... operations) {
         return new Transaction(null, null, List.of(operations));
     }
 
     public Transaction withId(String newId) {
-        return new Transaction(newId, preconditions, operations, reason, ifUnchangedSince);
+        return new Transaction(newId, preconditions, operations, reason, ifUnchangedSince, restorableDeletes);
     }
 
     /** Returns this transaction with {@code defaultReason}, unless it has a reason. */
     public Transaction withDefaultReason(@Nullable String defaultReason) {
-        return reason != null ? this : new Transaction(id, preconditions, operations, defaultReason, ifUnchangedSince);
+        return reason != null
+                ? this
+                : new Transaction(id, preconditions, operations, defaultReason, ifUnchangedSince, restorableDeletes);
     }
 
     public Transaction withSteps(List<Precondition> newPreconditions, List<Operation> newOperations) {
         return new Transaction(
-                id, newPreconditions.isEmpty() ? null : newPreconditions, newOperations, reason, ifUnchangedSince);
+                id,
+                newPreconditions.isEmpty() ? null : newPreconditions,
+                newOperations,
+                reason,
+                ifUnchangedSince,
+                restorableDeletes);
     }
 
     /** Returns the precondition whose failure {@code result}, an outcome of this transaction, reports. */
@@ -69,6 +91,10 @@ public record Transaction(
                         WriteResult.ofFailedPrecondition(result.id(), index).equals(result))
                 .mapToObj(listPreconditions()::get)
                 .findFirst();
+    }
+
+    public boolean hasRestorableDeletes() {
+        return Boolean.TRUE.equals(restorableDeletes);
     }
 
     public List<Precondition> listPreconditions() {

@@ -2,6 +2,7 @@ package com.finchpost.server.connection;
 
 import static java.util.Objects.requireNonNullElse;
 
+import com.finchpost.server.Request;
 import com.finchpost.server.Response;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
@@ -216,7 +217,7 @@ final class Http1Protocol extends ChannelInboundHandlerAdapter implements Connec
         started.receiveHead(
                 head.method().name(),
                 head.uri(),
-                head.headers()::get,
+                name -> Request.HeaderLookup.joinLines(head.headers().getAll(name)),
                 Dispatcher.measureFields(head.headers().iteratorCharSequence()),
                 contentLength,
                 forwardedHeader == null ? List.of() : head.headers().getAll(forwardedHeader));

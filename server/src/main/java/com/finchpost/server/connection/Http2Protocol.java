@@ -2,6 +2,7 @@ package com.finchpost.server.connection;
 
 import static java.util.Objects.requireNonNull;
 
+import com.finchpost.server.Request;
 import com.finchpost.server.Response;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
@@ -209,7 +210,7 @@ final class Http2Protocol extends Http2ConnectionHandler implements Connection.P
             exchange.receiveHead(
                     method.toString(),
                     target.toString(),
-                    headers::get,
+                    name -> Request.HeaderLookup.joinLines(headers.getAll(name)),
                     Dispatcher.measureFields(headers.iterator()),
                     endOfStream ? 0 : headers.getLong(HttpHeaderNames.CONTENT_LENGTH, -1),
                     forwardedHeader == null ? List.of() : headers.getAll(forwardedHeader));

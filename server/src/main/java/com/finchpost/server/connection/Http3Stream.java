@@ -2,6 +2,7 @@ package com.finchpost.server.connection;
 
 import static java.util.Objects.requireNonNull;
 
+import com.finchpost.server.Request;
 import com.finchpost.server.Response;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
@@ -134,7 +135,7 @@ final class Http3Stream extends SimpleChannelInboundHandler<Http3Frame> implemen
         exchange.receiveHead(
                 method,
                 target.toString(),
-                headers::get,
+                name -> Request.HeaderLookup.joinLines(headers.getAll(name)),
                 Dispatcher.measureFields(headers.iterator()),
                 // Unlike in HTTP/2, the head does not say whether a body follows.
                 headers.getLong(HttpHeaderNames.CONTENT_LENGTH, method.equals("GET") || method.equals("HEAD") ? 0 : -1),

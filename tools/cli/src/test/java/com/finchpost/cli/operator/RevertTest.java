@@ -32,6 +32,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** An origin node and its archiver. The credential {@code worker} makes the mistakes. Each test has its own companies. */
@@ -225,6 +226,124 @@ class RevertTest {
         assertThat(revert.errors()).contains("skipped 'review/a' of " + company);
         assertThat(exportRecords(company))
                 .containsExactly(formatRecord(company, "review/b", "text").strip());
+    }
+
+    @Test
+    void takedownsThatWereRefusedForAnyReasonStay() throws IOException {
+        String company = "refused-a.test";
+        writeAsOperator(Stream.of("guard", "score", "corrected", "restored")
+                .map(id -> ofPut(company, "review/" + id, "text"))
+                .toArray(Operation[]::new));
+        writeAsOperator(ofPut("refused-b.test", "review/a", "text"));
+        long firstVersion = writeAsWorker(formatEdit(ofDeleteCompany(company), ofDelete("refused-b.test", "review/a")));
+        Path event = origin.writeFile(formatEdit(ofDelete(company, "review/guard"), ofPut(company, "score", "4")));
+        assertFails(origin.runCommand("write", "--allow-missing", event), "'score' since a takedown");
+        assertFails(
+                origin.runCommand(
+                        "review", "takedown", company, "score", "--score={\"rating\": 1, \"review_count\": 3}"),
+                "has no 'review/score'");
+        assertFails(
+                origin.runCommand("review", "correct", company, "corrected", "--value=Without the address."), "has no");
+        assertFails(origin.runCommand("review", "takedown-company", "refused-b.test"), "had no score or review");
+
+        origin.runSuccessfully(
+                "write", origin.writeFile(revertWorker(firstVersion).output()));
+
+        assertThat(exportRecords("refused-"))
+                .containsExactly(
+                        formatRecord(company, "review/restored", "text").strip());
+    }
+
+    @Test
+    void refusedRepeatOfTheMistakeCanBeIgnored() throws IOException {
+        writeAsOperator(ofPut("repeated.test", "review/a", "text"));
+        String mistake = formatEdit(ofDelete("repeated.test", "review/a"));
+        long firstVersion = writeAsWorker(mistake);
+        assertFails(origin.runCommand("write", origin.writeFile(mistake)), "has no");
+
+        assertThat(revertWorker(firstVersion).errors()).contains("skipped 1");
+        origin.runSuccessfully(
+                "write",
+                origin.writeFile(
+                        revertWorker(firstVersion, "--ignore-refused=operator").output()));
+
+        assertThat(exportRecords("repeated.")).hasSize(1);
+    }
+
+    @Test
+    void takedownOfAMovedReviewStays() throws IOException {
+        List<String> keys = List.of("review/before", "review/after", "review/restored");
+        writeAsOperator(
+                keys.stream().map(key -> ofPut("moved-a.test", key, "text")).toArray(Operation[]::new));
+        long firstVersion = writeAsWorker(formatEdit(Stream.concat(
+                        keys.stream()
+                                .flatMap(key ->
+                                        Stream.of(ofDelete("moved-a.test", key), ofPut("moved-b.test", key, "text"))),
+                        Stream.of(ofPut("moved-a.test", "redirect", "alias moved-b.test")))
+                .toArray(Operation[]::new)));
+        origin.runSuccessfully("review", "takedown", "moved-b.test", "before");
+        CommandResult revert = revertWorker(firstVersion);
+        origin.runSuccessfully("review", "takedown", "moved-b.test", "after");
+
+        assertThat(revert.errors())
+                .contains("'review/before' of moved-a.test: operator edited or removed its moved copy");
+        assertThat(origin.runCommand("write", origin.writeFile(revert.output())).exitCode())
+                .isOne();
+        origin.runSuccessfully(
+                "write", origin.writeFile(revertWorker(firstVersion).output()));
+        assertThat(exportRecords("moved-"))
+                .containsExactly(
+                        formatRecord("moved-a.test", "review/restored", "text").strip());
+    }
+
+    @ParameterizedTest
+    @CsvSource({"reversed-1a.test, reversed-1b.test", "reversed-1b.test, reversed-1a.test"})
+    void reversedAliasIsRevertedInOneRun(String alias, String target) throws IOException {
+        writeAsOperator(
+                ofDeleteCompany(alias),
+                ofDeleteCompany(target),
+                ofPut(target, "score", "4"),
+                ofPut(alias, "redirect", "alias " + target));
+        List<String> expected = exportRecords("reversed-");
+        long firstVersion = writeAsWorker(formatEdit(
+                ofDelete(alias, "redirect"),
+                ofPut(alias, "score", "4"),
+                ofDelete(target, "score"),
+                ofPut(target, "redirect", "alias " + alias)));
+
+        origin.runSuccessfully(
+                "write", origin.writeFile(revertWorker(firstVersion).output()));
+
+        assertThat(exportRecords("reversed-")).isEqualTo(expected);
+    }
+
+    @Test
+    void revertOfAReinstatementRestoresTheCompanysTakedown() throws IOException {
+        String company = "lifted.test";
+        writeAsOperator(ofPut(company, "score", "4"));
+        origin.runSuccessfully("review", "takedown-company", company);
+        long firstVersion = writeAsWorker(
+                formatEdit(ofPut(company, "score", "4"), ofPut(company, "review/a", "text")),
+                formatEdit(ofDelete(company, "review/a")));
+
+        origin.runSuccessfully(
+                "write", origin.writeFile(revertWorker(firstVersion).output()));
+
+        assertThat(exportRecords(company)).isEmpty();
+        assertFails(origin.runCommand("review", "add", company, "--value=Fraud."), "was taken down");
+    }
+
+    @Test
+    void archiveThatLacksSomeOfTheEditsIsRefused() throws Exception {
+        long firstVersion = waitForArchive();
+        archiver.close();
+        try {
+            long lastVersion = writeAsWorker(formatEdit(ofPut("unarchived.test", "score", "1")));
+
+            assertFails(runRevert("worker", firstVersion), "'worker' also edited version " + lastVersion);
+        } finally {
+            archiver = Archiver.start(directory.resolve("archiver.json"), runtime);
+        }
     }
 
     @Test

@@ -6,12 +6,12 @@ import static com.finchpost.cli.operator.OriginFixture.formatRecord;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
-import static org.junit.jupiter.api.Assertions.assertThrows;
 
 import com.finchpost.cli.CommandResult;
 import com.finchpost.cli.terminal.CredentialFiles;
 import com.finchpost.origin.admin.RecordApi;
 import com.finchpost.protocol.codec.Json;
+import com.finchpost.protocol.company.AscendingIds;
 import com.finchpost.protocol.config.AdminConfig;
 import com.finchpost.protocol.write.Operation;
 import com.finchpost.protocol.write.Precondition;
@@ -20,6 +20,7 @@ import com.google.common.collect.ContiguousSet;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.ObjectArrays;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -29,7 +30,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
-import java.util.function.UnaryOperator;
+import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -414,35 +415,21 @@ class TakedownTest {
     /** The longest id sorts after its converted form. */
     @ParameterizedTest
     @ValueSource(strings = {"7", "007", "99999999999"})
-    void secondIdConversionAdvisesRemovingOnlyUnpublishedReviews(String id) throws Exception {
-        String published = formatRecord(COMPANY, "review/" + id, "text");
-        String dump = published + formatRecord(COMPANY, "review/8", "defamatory");
+    void secondIdConversionLeavesOutOnlyTakenDownReviews(String id) throws Exception {
+        String dump = formatRecord(COMPANY, "review/" + id, "text") + formatRecord(COMPANY, "review/8", "defamatory");
         origin.startNetwork(dump, "--allow-unordered-ids");
         convertIdsAndRevert(dump);
         origin.runSuccessfully("review", "takedown", COMPANY, 8);
 
-        CommandResult difference = origin.runCommand("diff", "--ascending-ids", origin.writeFile(dump));
+        CommandResult difference =
+                origin.runCommand("diff", "--ascending-ids", origin.writeFile(dump.replace("text", "changed")));
 
         assertFails(
-                difference,
-                "'review/" + id + "' of " + COMPANY + " is published, but stays unconverted",
-                "left 1 published reviews unconverted",
-                "left out 1 records that were taken down");
-        assertThat(difference.errors().lines().filter(line -> line.endsWith(" was taken down")))
-                .singleElement()
-                .asString()
-                .contains("review/99999999999999999991");
-        assertThat(difference.output()).isEmpty();
-
-        // The procedure of docs/guides/database.md.
-        Path correctedDump = origin.writeFile(published);
-        CommandResult repeat = origin.runCommand("diff", "--ascending-ids", correctedDump);
-        assertFails(repeat, "left 1 published reviews unconverted");
-        assertThat(repeat.errors()).doesNotContain("remove", "left out");
-        String edits = origin.runSuccessfully("diff", "--ascending-ids", "--allow-reused-id", correctedDump);
-        origin.runSuccessfully("write", "--allow-reused-id", origin.writeFile(edits));
-        assertThat(origin.runSuccessfully("diff", "--ascending-ids", correctedDump))
-                .isEmpty();
+                difference, "'review/99999999999999999991' of " + COMPANY + " was taken down", "left out 1 records");
+        assertThat(difference.errors()).doesNotContain("unconverted");
+        origin.runSuccessfully("write", origin.writeFile(difference.output()));
+        assertThat(origin.runSuccessfully("export"))
+                .isEqualTo(formatRecord(COMPANY, AscendingIds.complementKey("review/" + id), "changed"));
     }
 
     @Test
@@ -451,11 +438,115 @@ class TakedownTest {
         origin.startNetwork(dump);
         convertIdsAndRevert(dump);
 
-        CommandResult difference = origin.runCommand("diff", "--ascending-ids", origin.writeFile(dump));
+        writeDifference(dump, "--ascending-ids");
 
-        // Expected failure, for a known issue: the origin records the reverse conversion's delete as a takedown.
-        assertThrows(
-                AssertionError.class, () -> assertThat(difference.exitCode()).isZero());
+        assertThat(origin.runSuccessfully("export")).contains("review/99999999999999999992");
+    }
+
+    /** Log format 5 left this state after converting back. */
+    @Test
+    void reviewWhoseConvertedKeyWasTakenDownIsConvertedOnlyWithItsPublishedValue() throws Exception {
+        origin.startNetwork(formatReviews(7, 8), "--ascending-ids");
+        origin.runSuccessfully("review", "takedown", "--ascending-ids", COMPANY, 7);
+        origin.runSuccessfully("review", "add", COMPANY, "--id=7", "--value=text", "--allow-reused-id");
+
+        CommandResult changed = origin.runCommand(
+                "diff", "--ascending-ids", origin.writeFile(formatRecord(COMPANY, "review/7", "other")));
+        assertFails(changed, "'review/7' of " + COMPANY + " is published, but stays unconverted");
+        assertThat(changed.output()).isEmpty();
+
+        writeDifference(formatReviews(7, 8), "--ascending-ids");
+        assertThat(origin.runSuccessfully("export")).contains("review/99999999999999999992");
+    }
+
+    @Test
+    void idConversionDoesNotOverwriteALaterCorrection() throws Exception {
+        origin.startNetwork(formatReviews(17, 18));
+        String edits = origin.runSuccessfully("diff", "--ascending-ids", origin.writeFile(formatReviews(17, 18)));
+        origin.runSuccessfully("review", "correct", COMPANY, 17, "--value=corrected");
+
+        assertFails(origin.runCommand("write", origin.writeFile(edits)), "was edited after");
+        assertThat(origin.runSuccessfully("export")).isEqualTo(formatRecord(COMPANY, "review/17", "corrected"));
+    }
+
+    @Test
+    void completeDumpRestoresWhatACutOffOneRemovedUnlessItWasTakenDownSince() throws Exception {
+        String otherCompany = formatRecord("other.test", "score", "4");
+        origin.startNetwork(formatReviews(1, 4) + otherCompany);
+        writeDifference(formatReviews(1, 2));
+        assertFails(origin.runCommand("review", "takedown", COMPANY, 2), "has no");
+        assertFails(origin.runCommand("review", "takedown-company", "other.test"), "had no score or review");
+        origin.runSuccessfully("review", "correct", COMPANY, 1, "--value=text");
+        assertFails(origin.runCommand("review", "add", COMPANY, "--id=3", "--value=A late event."), "was taken down");
+
+        CommandResult difference = origin.runCommand("diff", origin.writeFile(formatReviews(1, 4) + otherCompany));
+        origin.runSuccessfully("write", origin.writeFile(difference.output()));
+
+        assertFails(difference, "left out 2 records");
+        assertThat(origin.runSuccessfully("export")).isEqualTo(formatReviews(1, 2) + formatReviews(3, 4));
+    }
+
+    @Test
+    void differenceWithTheReuseFlagLiftsNoLaterTakedown() throws Exception {
+        origin.startNetwork(formatReviews(1, 2));
+        origin.runSuccessfully("review", "takedown", COMPANY, 1);
+        String edits = origin.runSuccessfully("diff", "--allow-reused-id", origin.writeFile(formatReviews(1, 2)));
+        origin.runSuccessfully("review", "add", COMPANY, "--id=1", "--value=text", "--allow-reused-id");
+        origin.runSuccessfully("review", "takedown", COMPANY, 1);
+
+        assertFails(origin.runCommand("write", "--allow-reused-id", origin.writeFile(edits)), "since a takedown");
+    }
+
+    @Test
+    void takedownsFollowAMerge() throws Exception {
+        String dump = formatReviews(1, 4);
+        origin.startNetwork(dump);
+        origin.runSuccessfully("review", "takedown", COMPANY, 1);
+        assertFails(
+                origin.runCommand(
+                        "write", "--allow-missing", origin.writeFile(formatMoves(COMPANY, "target.test", 1, 2, 3))),
+                "target.test has no 'review/1' since a takedown");
+        origin.runSuccessfully("write", origin.writeFile(formatMoves(COMPANY, "target.test", 2, 3)));
+        origin.runSuccessfully("review", "takedown", "target.test", 2);
+        Path lateDelete = origin.writeFile(formatDeletes(3, 4));
+        assertFails(origin.runCommand("write", "--allow-missing", lateDelete), "is published under");
+        assertFails(origin.runCommand("diff", origin.writeFile(dump)), "'review/2' of " + COMPANY + " was taken down");
+        origin.runSuccessfully("alias", "add", COMPANY, "target.test");
+
+        CommandResult difference = origin.runCommand("diff", origin.writeFile(dump));
+        assertFails(difference, "is an alias of target.test");
+        assertThat(difference.output()).isEmpty();
+        assertFails(origin.runCommand("review", "add", "target.test", "--id=1", "--value=text"), "was taken down");
+        assertFails(origin.runCommand("write", "--allow-missing", lateDelete), "is published under");
+    }
+
+    @Test
+    void moveBackNeedsNoReuseFlag() throws Exception {
+        origin.startNetwork(formatReviews(1, 2));
+
+        origin.runSuccessfully("write", origin.writeFile(formatMoves(COMPANY, "target.test", 1)));
+        origin.runSuccessfully("write", origin.writeFile(formatMoves("target.test", COMPANY, 1)));
+
+        assertThat(origin.runSuccessfully("export")).isEqualTo(formatReviews(1, 2));
+    }
+
+    @Test
+    void takedownOfAnotherFormOfAStoredIdIsNotAcknowledged() throws Exception {
+        origin.startNetwork(formatReviews(17, 18), "--ascending-ids");
+
+        assertFails(
+                origin.runCommand("write", "--allow-missing", origin.writeFile(formatDeletes(17, 18))),
+                "is published under");
+    }
+
+    @Test
+    void removedAliasLeavesTheCompanyTakenDown() throws Exception {
+        origin.startNetwork(formatReviews(1, 2));
+        origin.runSuccessfully("review", "takedown-company", COMPANY);
+        origin.runSuccessfully("alias", "add", COMPANY, "target.test", "--allow-reused-id");
+        origin.runSuccessfully("alias", "remove", COMPANY);
+
+        assertFails(origin.runCommand("review", "add", COMPANY, "--value=Fraud."), "was taken down");
     }
 
     /** The other reviews fill a transaction between the old keys of id 7 and its new one. */
@@ -522,26 +613,37 @@ class TakedownTest {
                 "write",
                 "--ascending-ids",
                 "--allow-missing",
-                origin.writeFile(formatWorkerTransaction(COMPANY, "") + formatWorkerTransaction(otherCompany, "")));
+                origin.writeFile(formatWorkerTransaction(COMPANY) + formatWorkerTransaction(otherCompany)));
 
         assertThat(origin.runSuccessfully("export")).doesNotContain("review/");
     }
 
     @Test
-    void documentedWorkerRepublishesAReviewAfterARefusedEventOfTheSameRevision() throws Exception {
-        origin.startNetwork(formatReviews(17, 18));
-        origin.runSuccessfully("review", "takedown", COMPANY, "17");
-        UnaryOperator<String> convertToPut = line -> line.replace("\"delete\"", "\"put\", \"value\": \"republished\"");
+    void documentedWorkerLiftsItsOwnDeleteButNoLaterTakedown() throws Exception {
+        origin.startNetwork(formatReviews(17, 18), "--ascending-ids");
+        long deletedVersion = Json.MAPPER
+                .readTree(origin.runSuccessfully(
+                        "write", "--ascending-ids", origin.writeFile(formatWorkerTransaction(COMPANY))))
+                .get("version")
+                .longValue();
+        String approval = runDocumentedScript("deleted_version=8120", "8120", Long.toString(deletedVersion));
+        IntFunction<CommandResult> deliverApproval = revision -> {
+            try {
+                // Another id stands for a repeat after the origin has forgotten the first outcome.
+                String lines = approval.replace("{\"id\": \"", "{\"id\": \"" + revision)
+                        + runDocumentedScript("revision=42", "42", Integer.toString(revision))
+                                .replace("\"delete\"", "\"put\", \"value\": \"Approved text\"");
+                return origin.runCommand("write", "--ascending-ids", "--allow-missing", origin.writeFile(lines));
+            } catch (IOException e) {
+                throw new UncheckedIOException(e);
+            }
+        };
+        assertThat(deliverApproval.apply(43).exitCode()).isZero();
+        assertThat(origin.runSuccessfully("export")).contains("Approved text");
+        origin.runSuccessfully("review", "takedown", "--ascending-ids", COMPANY, 17);
 
-        CommandResult lateEvent =
-                origin.runCommand("write", origin.writeFile(convertToPut.apply(formatWorkerTransaction(COMPANY, ""))));
-        assertThat(lateEvent.exitCode()).isOne();
-        origin.runSuccessfully(
-                "write",
-                "--allow-reused-id",
-                origin.writeFile(convertToPut.apply(formatWorkerTransaction(COMPANY, "--allow-reused-id"))));
-
-        assertThat(origin.runSuccessfully("export")).contains("republished");
+        assertThat(deliverApproval.apply(44).output()).hasLineCount(2).doesNotContain("acknowledged");
+        assertThat(origin.runSuccessfully("export")).doesNotContain("review/");
     }
 
     @ParameterizedTest
@@ -643,13 +745,17 @@ class TakedownTest {
         return output;
     }
 
-    /** Returns the input that the example of docs/guides/database.md gives to {@code write}. */
-    private String formatWorkerTransaction(String company, String reuseFlag) throws Exception {
+    private String formatWorkerTransaction(String company) throws IOException {
+        return runDocumentedScript("revision=42", "shop.example", company);
+    }
+
+    /** Returns the input that the example of docs/guides/database.md with {@code marker} gives to {@code write}. */
+    private String runDocumentedScript(String marker, String oldText, String newText) throws IOException {
         String page = Files.readString(Path.of("../../docs/guides/database.md"));
-        int startIndex = page.indexOf("company=shop.example");
+        int startIndex = page.lastIndexOf("company=shop.example", page.indexOf(marker));
         String script = page.substring(startIndex, page.indexOf("```", startIndex))
-                .replace("shop.example", company)
-                .replace("reuse_flag=", "reuse_flag=" + reuseFlag);
+                .replace(oldText, newText)
+                .replace("shop.example", COMPANY);
         Process shell = new ProcessBuilder(
                         "sh",
                         origin.writeFile("finchpost() { cat; }\n" + script).toString())
@@ -675,6 +781,14 @@ class TakedownTest {
         return IntStream.range(startId, endId)
                 .mapToObj(id -> formatRecord(COMPANY, "review/" + id, "text"))
                 .collect(Collectors.joining());
+    }
+
+    private static String formatMoves(String source, String target, int... ids) {
+        return formatEdit(IntStream.of(ids)
+                .boxed()
+                .flatMap(id -> Stream.of(
+                        Operation.ofDelete(source, "review/" + id), Operation.ofPut(target, "review/" + id, "text")))
+                .toArray(Operation[]::new));
     }
 
     private static String formatDeletes(int startId, int endId) {

@@ -1,0 +1,11 @@
+# The documented worker undid a takedown
+
+**Found by** an independent tester of edits, a model. The queue repeated an approval after a moderator's takedown, and the review was published again.
+
+**Cause.** The guide sent approvals with `--allow-reused-id`, which lifts every takedown, under an id that changes with the company's revision.
+
+**Fix.** The worker stores the version of its own delete, and lifts only that with `if_unchanged_since`. `diff --allow-reused-id` had the same mistake, and now lifts only the takedowns before its export.
+
+**Cost.** Deployed workers must be changed: the option itself still lifts everything. An approved review appears one transaction before its score.
+
+**Test.** `TakedownTest.documentedWorkerLiftsItsOwnDeleteButNoLaterTakedown` runs the guide's scripts. It replaces the tester's reproduction, which has the old worker built in, and the test of the old approval. Also `differenceWithTheReuseFlagLiftsNoLaterTakedown`.
