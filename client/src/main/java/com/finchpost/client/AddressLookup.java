@@ -2,7 +2,7 @@ package com.finchpost.client;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
-import com.finchpost.client.FilteredLookup.QueryExecutor;
+import com.finchpost.client.state.CandidateAnswer;
 import com.finchpost.protocol.Limits;
 import com.finchpost.protocol.codec.Bytes;
 import com.finchpost.protocol.company.CompanyId;
@@ -11,7 +11,7 @@ import com.finchpost.protocol.index.ReviewFilter;
 import com.finchpost.protocol.proof.KeyRange;
 import com.finchpost.protocol.proof.Query;
 import com.finchpost.protocol.proof.RangeResult;
-import com.finchpost.protocol.redirect.Redirect;
+import com.finchpost.protocol.redirect.RedirectRanges;
 import com.finchpost.protocol.redirect.Resolution;
 import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.Lists;
@@ -21,6 +21,8 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,6 +36,15 @@ public final class AddressLookup {
 
     /** As for a filtered page: a mirror that serves one version after the other has about 300 fresh ones. */
     private static final int MAX_RESTART_COUNT = 400;
+
+    /** How often a list that takes several queries is looked up, while its first pages expire or are overtaken. */
+    private static final int MAX_ROUND_COUNT = 16;
+
+    private record Batch(List<ResolvedPage> pages, CandidateAnswer candidate) {
+        long getVersion() {
+            return candidate.answer().root().getVersion();
+        }
+    }
 
     private final List<String> addresses;
     private final @Nullable ReviewFilter filter;
@@ -70,26 +81,57 @@ public final class AddressLookup {
         return Math.clamp(Limits.MAX_QUERY_RECORDS / (2 + reviewCount), 1, CompanyKeys.MAX_BATCH_COMPANIES);
     }
 
-    List<ResolvedPage> fetchPages(QueryExecutor executor) throws IOException, InterruptedException {
-        List<ResolvedPage> pages = new ArrayList<>();
-        for (int restartCount = 0; pages.size() < addresses.size(); ) {
+    /** The answers for a list that takes several batches are accepted together, when its pages are returned. */
+    List<ResolvedPage> fetchPages(LookupExecutor executor) throws IOException, InterruptedException {
+        for (int roundCount = 0; roundCount < MAX_ROUND_COUNT; roundCount++) {
+            List<Batch> batches = fetchBatches(executor);
+            if (batches.size() == 1 || executor.tryAcceptAnswers(Lists.transform(batches, Batch::candidate))) {
+                return batches.stream().flatMap(batch -> batch.pages().stream()).toList();
+            }
+        }
+        throw new IOException(
+                "%d times, the first pages of %d addresses expired or were overtaken by concurrent lookups before the last arrived; look up fewer at a time"
+                        .formatted(MAX_ROUND_COUNT, addresses.size()));
+    }
+
+    /** Returns the batches of all addresses, in ascending order of their versions. */
+    private List<Batch> fetchBatches(LookupExecutor executor) throws IOException, InterruptedException {
+        List<Batch> batches = new ArrayList<>();
+        for (int index = 0, restartCount = 0; index < addresses.size(); ) {
+            var batch = new Batch(
+                    fetchBatch(index, executor), executor.getLastOutcome().candidate());
+            if (batches.isEmpty() || batches.getLast().getVersion() <= batch.getVersion()) {
+                batches.add(batch);
+                index += batch.pages().size();
+            } else if (++restartCount == MAX_RESTART_COUNT) {
+                throw new IOException("the version of the answers decreased %d times".formatted(MAX_RESTART_COUNT));
+            } else {
+                // The node with the higher version may be gone, so its batches are the ones to repeat.
+                while (!batches.isEmpty() && batches.getLast().getVersion() > batch.getVersion()) {
+                    index -= batches.removeLast().pages().size();
+                }
+            }
+        }
+        return batches;
+    }
+
+    /** Returns the pages of as many addresses from {@code startIndex} as fit one query. An answer with all pages is final. */
+    List<ResolvedPage> fetchBatch(int startIndex, QueryExecutor executor) throws IOException, InterruptedException {
+        for (int restartCount = 1; ; restartCount++) {
             try {
-                pages.addAll(fetchBatch(addresses.subList(pages.size(), addresses.size()), executor));
-                restartCount = 0;
+                return fetchAssumedBatch(addresses.subList(startIndex, addresses.size()), executor);
             } catch (ResolutionChangedException e) {
-                if (++restartCount == MAX_RESTART_COUNT) {
+                if (restartCount == MAX_RESTART_COUNT) {
                     throw new IOException(
                             "the aliases or rules of %s changed between each two of %d queries"
-                                    .formatted(CompanyId.parse(addresses.get(pages.size())), MAX_RESTART_COUNT),
+                                    .formatted(CompanyId.parse(addresses.get(startIndex)), MAX_RESTART_COUNT),
                             e);
                 }
             }
         }
-        return pages;
     }
 
-    /** Returns the pages of as many of the first {@code remaining} addresses as fit one query. */
-    private List<ResolvedPage> fetchBatch(List<String> remaining, QueryExecutor executor)
+    private List<ResolvedPage> fetchAssumedBatch(List<String> remaining, QueryExecutor executor)
             throws IOException, InterruptedException {
         List<Resolution> resolutions = new ArrayList<>();
         int recordCount = 0;
@@ -101,7 +143,8 @@ public final class AddressLookup {
             }
             resolutions.add(resolution);
         }
-        QueryExecutor checkingExecutor = query -> executeWithRedirects(query, remaining, resolutions, executor);
+        QueryExecutor checkingExecutor =
+                (query, isFinal) -> executeWithRedirects(query, isFinal, remaining, resolutions, executor);
         List<String> companies = Lists.transform(resolutions, Resolution::company);
         List<FilteredPage> pages;
         if (filter != null) {
@@ -110,7 +153,7 @@ public final class AddressLookup {
         } else {
             CompanyQuery query = new CompanyQuery(companies, reviewCount, cursor);
             pages = Lists.transform(
-                    query.extractPages(checkingExecutor.executeQuery(query.getQuery())),
+                    query.extractPages(checkingExecutor.executeQuery(query.getQuery(), _ -> true)),
                     page -> new FilteredPage(page, null));
         }
         return Streams.zip(resolutions.stream(), pages.stream(), this::createPage)
@@ -128,32 +171,50 @@ public final class AddressLookup {
     }
 
     private QueryResult executeWithRedirects(
-            Query query, List<String> batch, List<Resolution> resolutions, QueryExecutor executor)
+            Query query,
+            Predicate<QueryResult> isFinal,
+            List<String> batch,
+            List<Resolution> resolutions,
+            QueryExecutor executor)
             throws IOException, InterruptedException {
         List<String> dependencies = resolutions.stream()
                 .flatMap(resolution -> resolution.dependencies().stream())
                 .distinct()
                 .toList();
         List<KeyRange> ranges = new ArrayList<>(query.ranges());
-        dependencies.forEach(company -> ranges.add(
-                KeyRange.ofPoint(Redirect.createKey(CompanyId.parse(company).partitionHash()))));
-        QueryResult answer = executor.executeQuery(new Query(ranges));
+        ranges.addAll(RedirectRanges.createRanges(dependencies));
+        QueryResult answer = executor.executeQuery(
+                new Query(ranges),
+                candidate -> resolutions.size() == addresses.size()
+                        && confirmsResolutions(extractRedirects(candidate, dependencies), batch, resolutions)
+                        && isFinal.test(restrictAnswer(candidate, query)));
+        Map<String, String> redirects = extractRedirects(answer, dependencies);
+        dependencies.forEach(redirectsByCompany::remove);
+        redirectsByCompany.putAll(redirects);
+        if (!confirmsResolutions(redirects, batch, resolutions)) {
+            throw new ResolutionChangedException();
+        }
+        return restrictAnswer(answer, query);
+    }
+
+    private static Map<String, String> extractRedirects(QueryResult answer, List<String> dependencies) {
         List<RangeResult> results = answer.results();
-        for (int index = 0; index < dependencies.size(); index++) {
-            String value = results.get(query.ranges().size() + index)
-                    .findFirstValue()
-                    .map(Bytes::toUtf8)
-                    .orElse(null);
-            redirectsByCompany.compute(dependencies.get(index), (_, _) -> value);
-        }
-        for (int index = 0; index < resolutions.size(); index++) {
-            if (!resolutions.get(index).equals(Resolution.resolveAddress(batch.get(index), redirectsByCompany))) {
-                throw new ResolutionChangedException();
-            }
-        }
+        return RedirectRanges.extractValues(
+                dependencies, results.subList(results.size() - dependencies.size(), results.size()));
+    }
+
+    private static boolean confirmsResolutions(
+            Map<String, String> redirects, List<String> batch, List<Resolution> resolutions) {
+        return IntStream.range(0, resolutions.size())
+                .allMatch(
+                        index -> resolutions.get(index).equals(Resolution.resolveAddress(batch.get(index), redirects)));
+    }
+
+    /** Returns {@code answer} with only the results of {@code query}, whose ranges come first. */
+    private static QueryResult restrictAnswer(QueryResult answer, Query query) {
         return new QueryResult(
                 answer.root(),
-                results.subList(0, query.ranges().size()),
+                answer.results().subList(0, query.ranges().size()),
                 answer.servedBy(),
                 answer.timeSource(),
                 answer.encodedAnswer());

@@ -34,7 +34,7 @@ public final class FilteredLookup {
     /** A query has the score, the summary, and an entry and a review for each element of the page. */
     public static final int MAX_REVIEW_COUNT = (Limits.MAX_QUERY_RECORDS - 2) / 2;
 
-    /** Each repetition is at a higher version, and a mirror that serves one after the other has about 300 fresh ones. */
+    /** A mirror that serves one version after the other has about 300 fresh ones. */
     private static final int MAX_QUERY_COUNT = 400;
 
     private static final RangeResult NO_REVIEWS = new RangeResult(List.of(), null);
@@ -48,12 +48,6 @@ public final class FilteredLookup {
     private final KeyRange scanRange;
 
     private final List<KeyRange> baseRanges = new ArrayList<>();
-
-    /** Returns a verified answer. */
-    @FunctionalInterface
-    public interface QueryExecutor {
-        QueryResult executeQuery(Query query) throws IOException, InterruptedException;
-    }
 
     public FilteredLookup(String company, ReviewFilter filter, int reviewCount, @Nullable Bytes cursor) {
         checkArgument(
@@ -77,26 +71,50 @@ public final class FilteredLookup {
     }
 
     /** Throws {@link NotIndexedException} instead of returning a page that may be incomplete. */
-    public FilteredPage fetchPage(QueryExecutor executor) throws IOException, InterruptedException {
+    FilteredPage fetchPage(QueryExecutor executor) throws IOException, InterruptedException {
         List<KeyRange> furtherRanges = List.of();
         for (int queryCount = 0; queryCount < MAX_QUERY_COUNT; queryCount++) {
             List<KeyRange> ranges = new ArrayList<>(baseRanges);
             ranges.addAll(furtherRanges);
-            QueryResult answer = executor.executeQuery(new Query(ranges));
-            IndexSummary summary = decodeSummary(answer.results().get(1).findFirstValue());
-            RangeResult page = reviewCount > 0 ? answer.results().get(2) : NO_REVIEWS;
-            furtherRanges = listRequiredRanges(summary, page);
-            if (ranges.containsAll(furtherRanges)) {
-                List<RangeResult> furtherResults = furtherRanges.stream()
-                        .map(range -> answer.results().get(ranges.indexOf(range)))
-                        .toList();
-                return summary == null
-                        ? evaluateScan(answer, page, furtherResults.isEmpty() ? page : furtherResults.getFirst())
-                        : evaluateIndex(answer, summary, page, furtherResults);
+            QueryResult answer = executor.executeQuery(new Query(ranges), candidate -> hasPage(ranges, candidate));
+            Optional<FilteredPage> page = findPage(ranges, answer);
+            if (page.isPresent()) {
+                return page.get();
             }
+            furtherRanges = listRequiredRanges(decodeSummary(answer), extractPage(answer));
         }
         throw new IOException(
                 "the reviews of %s changed between each two of %d queries".formatted(company, MAX_QUERY_COUNT));
+    }
+
+    private boolean hasPage(List<KeyRange> ranges, QueryResult answer) {
+        try {
+            return findPage(ranges, answer).isPresent();
+        } catch (IOException _) {
+            // fetchPage throws it, if this answer is accepted.
+            return false;
+        }
+    }
+
+    /** Returns empty if {@code answer} requires other ranges than its query's {@code ranges}. */
+    private Optional<FilteredPage> findPage(List<KeyRange> ranges, QueryResult answer) throws IOException {
+        IndexSummary summary = decodeSummary(answer);
+        RangeResult page = extractPage(answer);
+        List<KeyRange> furtherRanges = listRequiredRanges(summary, page);
+        if (!ranges.containsAll(furtherRanges)) {
+            return Optional.empty();
+        }
+        List<RangeResult> furtherResults = furtherRanges.stream()
+                .map(range -> answer.results().get(ranges.indexOf(range)))
+                .toList();
+        return Optional.of(
+                summary == null
+                        ? evaluateScan(answer, page, furtherResults.isEmpty() ? page : furtherResults.getFirst())
+                        : evaluateIndex(answer, summary, page, furtherResults));
+    }
+
+    private RangeResult extractPage(QueryResult answer) {
+        return reviewCount > 0 ? answer.results().get(2) : NO_REVIEWS;
     }
 
     /** Returns the ranges, other than the base ranges, that an answer with this summary and page must have. */
@@ -171,7 +189,8 @@ public final class FilteredLookup {
                 hasCursor ? RangeResult.computeCursor(reviews.getLast().key().sortKey()) : null);
     }
 
-    private @Nullable IndexSummary decodeSummary(Optional<Bytes> value) throws IOException {
+    private @Nullable IndexSummary decodeSummary(QueryResult answer) throws IOException {
+        Optional<Bytes> value = answer.results().get(1).findFirstValue();
         try {
             return value.isEmpty() ? null : IndexSummary.decode(value.get());
         } catch (VerificationException e) {

@@ -18,7 +18,6 @@ import com.finchpost.client.time.KeyEpochMonitor;
 import com.finchpost.client.time.OriginCheck;
 import com.finchpost.client.time.TimeSynchronizer;
 import com.finchpost.protocol.codec.Bytes;
-import com.finchpost.protocol.company.CompanyId;
 import com.finchpost.protocol.config.ClientConfig;
 import com.finchpost.protocol.directory.NodeAddress;
 import com.finchpost.protocol.index.ReviewFilter;
@@ -46,6 +45,7 @@ import java.util.concurrent.Semaphore;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -64,6 +64,10 @@ public final class FinchpostClient implements Closeable {
 
     /** Further lookups wait before their timers start, so that the client's own queues do not look like slow nodes. */
     private static final int MAX_CONCURRENT_SEARCHES = 32;
+
+    private interface MultiQueryLookup<T> {
+        T fetchResult(LookupExecutor queries) throws IOException, InterruptedException;
+    }
 
     private final Semaphore searchPermits = new Semaphore(MAX_CONCURRENT_SEARCHES, true);
     private final ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor();
@@ -181,16 +185,17 @@ public final class FinchpostClient implements Closeable {
     public CompletableFuture<FilteredPage> lookupFiltered(
             String company, ReviewFilter filter, int reviewCount, @Nullable Bytes cursor) {
         FilteredLookup lookup = new FilteredLookup(company, filter, reviewCount, cursor);
-        return startLookup(() -> lookup.fetchPage(query -> runSearch(TreeId.DATA, query)));
+        return startQueries(lookup::fetchPage);
     }
 
     /**
      * Looks up host names, URLs or seller names, and follows aliases and marketplaces' rules. Each page is at one version with
-     * the records that lead to it, and later pages have no lower version. {@code reviewCount} is 0 to 124.
+     * the records that lead to it, and later pages have no lower version. All are fresh and not below the floor when they are
+     * returned. {@code reviewCount} is 0 to 124.
      */
     public CompletableFuture<List<ResolvedPage>> lookupAddresses(List<String> addresses, int reviewCount) {
         AddressLookup lookup = new AddressLookup(addresses, null, reviewCount, null, Map.of());
-        return startLookup(() -> lookup.fetchPages(query -> runSearch(TreeId.DATA, query)));
+        return startQueries(lookup::fetchPages);
     }
 
     /**
@@ -206,8 +211,7 @@ public final class FinchpostClient implements Closeable {
             @Nullable Bytes cursor,
             Map<String, String> knownRedirects) {
         AddressLookup lookup = new AddressLookup(List.of(address), filter, reviewCount, cursor, knownRedirects);
-        return startLookup(
-                () -> lookup.fetchPages(query -> runSearch(TreeId.DATA, query)).getFirst());
+        return startQueries(queries -> lookup.fetchPages(queries).getFirst());
     }
 
     /** Evaluates any query on the data tree or the directory tree. */
@@ -216,20 +220,27 @@ public final class FinchpostClient implements Closeable {
     }
 
     /**
-     * Looks up the score and the newest reviews stored under {@code company}, and waits up to 90 s until the public log has
-     * their root, with the configured quorum of witnesses.
+     * Looks up the first page of {@link #lookupAddress}, and waits up to 90 s until the public log has its root, with the
+     * configured quorum of witnesses. The receipt is of that earlier version, also if a concurrent lookup has overtaken it.
      */
-    public CompletableFuture<Receipt> lookupReceipt(String company, int reviewCount) {
-        CompanyId host = CompanyId.parse(company);
-        Query query = Receipt.createQuery(host, reviewCount);
-        return startLookup(() -> {
-            QueryResult result = runSearch(TreeId.DATA, query);
+    public CompletableFuture<Receipt> lookupReceipt(String address, int reviewCount) {
+        AddressLookup lookup = new AddressLookup(List.of(address), null, reviewCount, null, Map.of());
+        return startQueries(queries -> {
+            ResolvedPage page = lookup.fetchBatch(0, (query, _) -> queries.executeQuery(query, _ -> false))
+                    .getFirst();
+            QueryResult result = queries.getLastOutcome().result();
             List<TrustRoot> trustRoots = logFetcher.fetchTrustRoots(
                     result.root().header().keyEpoch(), result.servedBy().url());
             LogProof proof = logFetcher.awaitProof(
                     result.root(), trustRoots.getLast(), result.servedBy().url());
-            return Receipt.of(host, reviewCount, trustRoots, result.encodedAnswer(), proof);
+            var _ = queries.tryAcceptAnswers(List.of(queries.getLastOutcome().candidate()));
+            return Receipt.of(address, page.redirects(), reviewCount, trustRoots, result.encodedAnswer(), proof);
         });
+    }
+
+    /** Returns the present age of {@code page}, by the last time proof if there is one. Sends no request. */
+    public Duration estimateAge(CompanyPage page) {
+        return Duration.ofMillis(time.estimateNowMillis() - page.signedAt().toEpochMilli());
     }
 
     /** Returns what the background checks against the public log have found. They need configured witnesses. */
@@ -279,7 +290,18 @@ public final class FinchpostClient implements Closeable {
     }
 
     private <T> CompletableFuture<T> startSearch(TreeId tree, Query query, Function<QueryResult, T> converter) {
-        return startLookup(() -> converter.apply(runSearch(tree, query)));
+        return startLookup(
+                () -> converter.apply(runSearch(tree, query, _ -> true, null).result()));
+    }
+
+    private <T> CompletableFuture<T> startQueries(MultiQueryLookup<T> lookup) {
+        return startLookup(() -> {
+            try (var queries = new LookupExecutor(
+                    (query, isFinal, previous) -> runSearch(TreeId.DATA, query, isFinal, previous),
+                    new AcceptanceLock(trust))) {
+                return lookup.fetchResult(queries);
+            }
+        });
     }
 
     private <T> CompletableFuture<T> startLookup(Callable<T> lookup) {
@@ -320,8 +342,10 @@ public final class FinchpostClient implements Closeable {
                 : failure;
     }
 
-    private QueryResult runSearch(TreeId tree, Query query) throws IOException, InterruptedException {
-        QueryResult result;
+    private QueryTask.Outcome runSearch(
+            TreeId tree, Query query, Predicate<QueryResult> isFinal, @Nullable QueryResult previous)
+            throws IOException, InterruptedException {
+        QueryTask.Outcome outcome;
         searchPermits.acquire();
         var holdsPermit = new AtomicBoolean(true);
         Runnable releasePermit = () -> {
@@ -329,15 +353,17 @@ public final class FinchpostClient implements Closeable {
                 searchPermits.release();
             }
         };
-        try (var task = new QueryTask(fetcher, privateFetcher, time, new AcceptanceLock(trust), tree, query)) {
+        try (var task = new QueryTask(
+                fetcher, privateFetcher, time, new AcceptanceLock(trust), tree, query, isFinal, previous)) {
             maintenance.applyRecovery(trust.getSnapshot().recoveryEpoch());
             time.renewIfDue();
-            result = searcher.runLookup(task, releasePermit);
+            outcome = searcher.runLookup(task, releasePermit);
         } catch (SearchFailedException e) {
             throw trust.explainFailure(e);
         } finally {
             releasePermit.run();
         }
+        QueryResult result = outcome.result();
         auditor.recordRoot(result.root(), result.servedBy());
         maintenance.refreshIfDue(result.servedBy());
         keyEpochMonitor.checkIfDue(
@@ -345,6 +371,6 @@ public final class FinchpostClient implements Closeable {
                 () -> result.root().header().timestampMillis()
                         + time.estimateAgeMillis(result.root())
                         + timerClock.offsetMillis().getAsLong());
-        return result;
+        return outcome;
     }
 }

@@ -5,6 +5,7 @@ import com.finchpost.client.oblivious.PrivateFetcher;
 import com.finchpost.client.selection.AttemptException;
 import com.finchpost.client.selection.SearchTask;
 import com.finchpost.client.state.AcceptanceLock;
+import com.finchpost.client.state.CandidateAnswer;
 import com.finchpost.client.time.AnswerClock;
 import com.finchpost.client.time.PendingAnswer;
 import com.finchpost.client.time.TimeSynchronizer;
@@ -17,12 +18,17 @@ import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
-/** The one path from a query to an answer that raises the floor. Each search needs its own instance. */
-final class QueryTask implements SearchTask<QueryResult>, AutoCloseable {
+/** The one path from a query to its answer, which raises the floor if it is final. Each search needs its own instance. */
+final class QueryTask implements SearchTask<QueryTask.Outcome>, AutoCloseable {
+    /** {@code candidate} lets a lookup accept {@code result} later, if that was not final. */
+    record Outcome(QueryResult result, CandidateAnswer candidate) {}
+
     /** A node that is overtaken this often is slower than the longest retention of the {@link AcceptanceLock}. */
     private static final int MAX_OVERTAKEN_COUNT = 4;
 
@@ -31,32 +37,39 @@ final class QueryTask implements SearchTask<QueryResult>, AutoCloseable {
     private final @Nullable PrivateFetcher privateFetcher;
     private final TreeId tree;
     private final Query query;
+    private final Predicate<QueryResult> isFinal;
     private final ReentrantLock commitLock = new ReentrantLock();
 
     // Guarded by commitLock.
     private final AcceptanceLock floorLock;
     private final Multiset<NodeAddress> overtakenNodes = HashMultiset.create();
-    private Optional<Accepted<QueryResult>> accepted = Optional.empty();
+    private Optional<Accepted<Outcome>> accepted = Optional.empty();
+    private @Nullable QueryResult previous;
 
     private volatile boolean closed;
 
+    /** {@code previous} is the answer to the previous query of the same lookup. */
     QueryTask(
             NodeFetcher fetcher,
             @Nullable PrivateFetcher privateFetcher,
             TimeSynchronizer time,
             AcceptanceLock floorLock,
             TreeId tree,
-            Query query) {
+            Query query,
+            Predicate<QueryResult> isFinal,
+            @Nullable QueryResult previous) {
         this.fetcher = fetcher;
         this.privateFetcher = privateFetcher;
         this.time = time;
         this.floorLock = floorLock;
         this.tree = tree;
         this.query = query;
+        this.isFinal = isFinal;
+        this.previous = previous;
     }
 
     @Override
-    public Optional<Accepted<QueryResult>> runAttempt(Attempt attempt)
+    public Optional<Accepted<Outcome>> runAttempt(Attempt attempt)
             throws AttemptException, IOException, InterruptedException {
         return privateFetcher != null && tree == TreeId.DATA
                 ? privateFetcher.runAttempt(attempt, query, pending -> acceptAnswer(attempt, pending))
@@ -64,7 +77,7 @@ final class QueryTask implements SearchTask<QueryResult>, AutoCloseable {
                         attempt, time.fetchAnswer(attempt.getNode(), tree, query, attempt.getTimeout(), attempt));
     }
 
-    private Optional<Accepted<QueryResult>> acceptAnswer(Attempt attempt, PendingAnswer pending)
+    private Optional<Accepted<Outcome>> acceptAnswer(Attempt attempt, PendingAnswer pending)
             throws AttemptException, IOException, InterruptedException {
         attempt.reportVerified(pending.getQueueMillis());
         AnswerClock clock = time.awaitClock(pending);
@@ -98,10 +111,18 @@ final class QueryTask implements SearchTask<QueryResult>, AutoCloseable {
     private void commitAnswer(PendingAnswer pending, AnswerClock clock) throws AttemptException, IOException {
         NodeAddress node = pending.getNode();
         VerifiedAnswer answer = pending.getAnswer();
+        var outcome = new Outcome(
+                new QueryResult(answer.root(), answer.results(), node, clock.source(), answer.encoded()),
+                new CandidateAnswer(answer, pending.getChain(), clock.upperBound()));
+        // A floor that no lookup has returned could exclude the only reachable honest node.
+        boolean raisesFloor = isFinal.test(outcome.result());
+        if (!raisesFloor) {
+            time.checkAnswer(pending, clock);
+            checkProgress(outcome.result());
+        }
         try {
-            if (floorLock.tryAcceptAnswer(answer, pending.getChain(), clock.upperBound())) {
-                var result = new QueryResult(answer.root(), answer.results(), node, clock.source(), answer.encoded());
-                accepted = Optional.of(new Accepted<>(result, time.estimateAgeMillis(answer.root())));
+            if (!raisesFloor || floorLock.tryAcceptAnswers(List.of(outcome.candidate()))) {
+                accepted = Optional.of(new Accepted<>(outcome, time.estimateAgeMillis(answer.root())));
                 return;
             }
         } catch (VerificationException e) {
@@ -110,6 +131,22 @@ final class QueryTask implements SearchTask<QueryResult>, AutoCloseable {
         overtakenNodes.add(node);
         if (overtakenNodes.count(node) % MAX_OVERTAKEN_COUNT == 0) {
             throw AttemptException.ofUnavailable("concurrent lookups overtook " + MAX_OVERTAKEN_COUNT + " answers");
+        }
+    }
+
+    /**
+     * A node could prolong a lookup by alternating between two versions, since its intermediate answers raise no floor. It
+     * fails once for each step back, so the search moves on but excludes no node.
+     */
+    private void checkProgress(QueryResult result) throws AttemptException {
+        if (previous == null || !previous.servedBy().equals(result.servedBy())) {
+            return;
+        }
+        long previousVersion = previous.root().getVersion();
+        if (result.root().getVersion() < previousVersion) {
+            previous = null;
+            throw AttemptException.ofUnavailable("version %d is below version %d of its previous answer"
+                    .formatted(result.root().getVersion(), previousVersion));
         }
     }
 }

@@ -72,7 +72,7 @@ class AddressLookupTest {
 
         queries.clear();
         new AddressLookup(List.of(address), ReviewFilter.ALL, 61, null, result.redirects())
-                .fetchPages(this::executeQuery);
+                .fetchBatch(0, (query, _) -> executeQuery(query));
         assertThat(queries).hasSize(1);
     }
 
@@ -101,7 +101,12 @@ class AddressLookupTest {
     }
 
     private List<ResolvedPage> lookupAddresses(List<String> addresses, int reviewCount) throws Exception {
-        return new AddressLookup(addresses, null, reviewCount, null, Map.of()).fetchPages(this::executeQuery);
+        var lookup = new AddressLookup(addresses, null, reviewCount, null, Map.of());
+        List<ResolvedPage> pages = new ArrayList<>();
+        while (pages.size() < addresses.size()) {
+            pages.addAll(lookup.fetchBatch(pages.size(), (query, _) -> executeQuery(query)));
+        }
+        return pages;
     }
 
     private void putRecord(String company, String key, String value) {

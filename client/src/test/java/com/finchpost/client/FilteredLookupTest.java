@@ -164,7 +164,7 @@ class FilteredLookupTest {
 
     private FilteredPage fetchPage(ReviewFilter filter, int reviewCount, @Nullable Bytes cursor)
             throws IOException, InterruptedException {
-        return new FilteredLookup(COMPANY, filter, reviewCount, cursor).fetchPage(this::executeQuery);
+        return new FilteredLookup(COMPANY, filter, reviewCount, cursor).fetchPage((query, _) -> executeQuery(query));
     }
 
     private QueryResult executeQuery(Query query) {

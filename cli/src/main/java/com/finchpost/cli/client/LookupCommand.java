@@ -147,7 +147,8 @@ public final class LookupCommand extends PrintingCommand implements Callable<Int
     public Integer call() throws IOException {
         ReviewFilter filter = new ReviewFilter(rating, language);
         boolean usesIndex = printsCounts || !filter.equals(ReviewFilter.ALL);
-        int maxReviewCount = usesIndex ? FilteredLookup.MAX_REVIEW_COUNT : MAX_REVIEW_COUNT;
+        int maxUnfilteredCount = receiptFile == null ? MAX_REVIEW_COUNT : AddressLookup.MAX_REVIEW_COUNT;
+        int maxReviewCount = usesIndex ? FilteredLookup.MAX_REVIEW_COUNT : maxUnfilteredCount;
         checkArgument(
                 reviewCount >= 0 && reviewCount <= maxReviewCount,
                 "--reviews is %s; expected 0 to %s (use --after for further pages)",
@@ -183,8 +184,10 @@ public final class LookupCommand extends PrintingCommand implements Callable<Int
                 for (List<String> addresses = batches.get(index);
                         !addresses.isEmpty();
                         addresses = addresses.subList(1, addresses.size())) {
-                    // Batches complete in any order, and a truncated page is repeated at a later version.
-                    if (pages.getFirst().page().version() < printedVersion) {
+                    // Batches complete in any order and then wait, and a truncated page is repeated at a later version.
+                    CompanyPage page = pages.getFirst().page();
+                    if (page.version() < printedVersion
+                            || client.estimateAge(page).toMillis() > Limits.MAX_ROOT_AGE_MILLIS) {
                         pages = lookupBatch(client, addresses, cursor).join();
                     }
                     ResolvedPage result = pages.getFirst();
@@ -320,12 +323,10 @@ public final class LookupCommand extends PrintingCommand implements Callable<Int
                     isTruncated(page) ? true : null,
                     page.timeSource().getWireName(),
                     counts,
-                    resolution.requested().equals(page.company()) && resolution.seller() == null
-                            ? null
-                            : resolution.requested(),
+                    PageFormatter.findRedirectedName(resolution),
                     resolution.seller())));
         } else {
-            output.println(PageFormatter.formatResolution(result)
+            output.println(PageFormatter.formatResolution(resolution, result.redirects())
                     + PageFormatter.formatPage(page, reviewCount, afterKey == null, counts));
         }
     }

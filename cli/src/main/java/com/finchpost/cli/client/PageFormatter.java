@@ -2,11 +2,11 @@ package com.finchpost.cli.client;
 
 import com.finchpost.cli.terminal.TerminalText;
 import com.finchpost.client.CompanyPage;
-import com.finchpost.client.ResolvedPage;
 import com.finchpost.protocol.codec.Json;
 import com.finchpost.protocol.redirect.Redirect;
 import com.finchpost.protocol.redirect.Resolution;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.JsonNode;
@@ -58,8 +58,7 @@ public final class PageFormatter {
     }
 
     /** Returns one line per record that led to the page. Normalised names have no control characters. */
-    static String formatResolution(ResolvedPage result) {
-        Resolution resolution = result.resolution();
+    static String formatResolution(Resolution resolution, Map<String, String> redirects) {
         String owner = resolution.owner();
         String seller = resolution.seller();
         StringBuilder text = new StringBuilder();
@@ -71,10 +70,17 @@ public final class PageFormatter {
             if (!seller.equals(resolution.company())) {
                 text.append("%s is an alias of %s\n".formatted(seller, resolution.company()));
             }
-        } else if (Redirect.decode(result.redirects().get(owner)) instanceof Redirect.Marketplace) {
+        } else if (Redirect.decode(redirects.get(owner)) instanceof Redirect.Marketplace) {
             text.append("%s is a marketplace; these are its own records, not its sellers'\n".formatted(owner));
         }
         return text.toString();
+    }
+
+    /** Returns the requested name if an alias or rule led away from it, for {@code --json}. */
+    static @Nullable String findRedirectedName(Resolution resolution) {
+        return resolution.requested().equals(resolution.company()) && resolution.seller() == null
+                ? null
+                : resolution.requested();
     }
 
     private static void appendCounts(StringBuilder text, LookupCommand.CountsLine counts) {

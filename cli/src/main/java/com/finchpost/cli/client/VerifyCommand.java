@@ -11,6 +11,7 @@ import com.finchpost.protocol.codec.Bytes;
 import com.finchpost.protocol.codec.Json;
 import com.finchpost.protocol.company.CompanyId;
 import com.finchpost.protocol.config.ClientConfig;
+import com.finchpost.protocol.redirect.Resolution;
 import com.finchpost.protocol.rootlog.Checkpoint;
 import com.finchpost.protocol.rootlog.ForkProof;
 import com.finchpost.protocol.rootlog.Receipt;
@@ -52,7 +53,9 @@ public final class VerifyCommand extends PrintingCommand implements Callable<Int
             String signedAt,
             @JsonInclude @Nullable String score,
             List<CompanyPage.Review> reviews,
-            List<String> cosigners) {}
+            List<String> cosigners,
+            @Nullable String requested,
+            @Nullable String seller) {}
 
     @Override
     public Integer call() throws IOException {
@@ -68,7 +71,11 @@ public final class VerifyCommand extends PrintingCommand implements Callable<Int
                         .println("Valid evidence of a fork: "
                                 + JsonFiles.readFile(file, ForkProof.class).verify(config.decodeTrustRoot()));
             } else {
-                getOutput().println(formatReceipt(JsonFiles.readFile(file, Receipt.class), config, json));
+                Receipt receipt = JsonFiles.readFile(file, Receipt.class);
+                getOutput().println(formatReceipt(receipt, config, json));
+                if (receipt.address() == null) {
+                    printNotice("a receipt of format 1 does not show whether its company is an alias or a marketplace");
+                }
             }
             return 0;
         } catch (VerificationException e) {
@@ -80,6 +87,7 @@ public final class VerifyCommand extends PrintingCommand implements Callable<Int
     /** Verifies {@code receipt}, and formats what it proves. */
     static String formatReceipt(Receipt receipt, ClientConfig config, boolean isJson) throws VerificationException {
         Receipt.Contents contents = receipt.verify(config);
+        Resolution resolution = contents.resolution();
         var line = new ReceiptLine(
                 CompanyId.parse(receipt.company()).toString(),
                 contents.root().getVersion(),
@@ -89,7 +97,9 @@ public final class VerifyCommand extends PrintingCommand implements Callable<Int
                         .map(leaf -> new CompanyPage.Review(
                                 leaf.key().sortKey().toUtf8(), leaf.value().toUtf8()))
                         .toList(),
-                contents.cosigners());
+                contents.cosigners(),
+                resolution == null ? null : PageFormatter.findRedirectedName(resolution),
+                resolution == null ? null : resolution.seller());
         if (isJson) {
             return Json.encodeLine(line);
         }
@@ -110,6 +120,6 @@ public final class VerifyCommand extends PrintingCommand implements Callable<Int
         if (receipt.reviewCount() > 0 && contents.reviews().cursor() == null) {
             text.append("  no further reviews (proven absent)\n");
         }
-        return text.toString();
+        return (resolution == null ? "" : PageFormatter.formatResolution(resolution, contents.redirects())) + text;
     }
 }

@@ -3,12 +3,10 @@ package com.finchpost.client.state;
 import com.finchpost.client.selection.DeviceClock;
 import com.finchpost.protocol.RejectionReason;
 import com.finchpost.protocol.VerificationException;
-import com.finchpost.protocol.trust.TrustChain;
-import com.finchpost.protocol.trust.VerifiedAnswer;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.time.InstantSource;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 
@@ -34,14 +32,13 @@ public final class AcceptanceLock {
         retentionEndMillis = DeviceClock.SYSTEM.readMonotonicMillis();
     }
 
-    /** Returns true once {@code answer} is accepted and durable, or false if a concurrent lookup has overtaken it. */
-    public boolean tryAcceptAnswer(VerifiedAnswer answer, TrustChain chain, InstantSource clock)
-            throws VerificationException, IOException {
+    /** Returns true once {@code candidates} are accepted and durable, or false if a concurrent lookup has overtaken one. */
+    public boolean tryAcceptAnswers(List<CandidateAnswer> candidates) throws VerificationException, IOException {
         Closeable retained = retainedLock.getAndSet(null);
         Closeable lock = retained == null ? trust.acquireLock() : retained;
         boolean accepted = false;
         try {
-            trust.acceptAnswer(answer, chain, clock);
+            trust.acceptAnswers(candidates);
             accepted = true;
         } catch (VerificationException e) {
             // Both checks passed when the answer was fetched, so the node is not at fault.

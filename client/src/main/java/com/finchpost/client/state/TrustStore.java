@@ -12,6 +12,7 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.time.InstantSource;
 import java.util.Comparator;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Semaphore;
 import java.util.stream.Stream;
@@ -81,19 +82,27 @@ public final class TrustStore {
     }
 
     /**
-     * Accepts {@code answer} together with the {@code chain} that leads to its key epoch, if it is fresh by {@code clock}
-     * and not below the floor. Returns when both are durable. The caller holds the lock of {@link #acquireLock}.
+     * Accepts all of {@code candidates}, which are in ascending order, or none: each must be fresh and not below the floor.
+     * Returns when the last one's root and key epoch are durable. The caller holds the lock of {@link #acquireLock}.
      */
-    synchronized void acceptAnswer(VerifiedAnswer answer, TrustChain chain, InstantSource clock)
-            throws VerificationException, IOException {
+    synchronized void acceptAnswers(List<CandidateAnswer> candidates) throws VerificationException, IOException {
         if (file != null) {
             mergeStoredState(file);
         }
-        snapshot = applyAnswer(snapshot.followChain(chain), answer, clock);
+        TrustSnapshot accepted = snapshot;
+        for (CandidateAnswer candidate : candidates) {
+            accepted = applyAnswer(accepted.followChain(candidate.chain()), candidate.answer(), candidate.clock());
+        }
+        snapshot = accepted;
         if (file != null && !encodeSnapshot(snapshot).equals(lastWrittenState)) {
             writeState(file);
             // This process may have been paused meanwhile, and another may have raised the floor.
-            var _ = applyAnswer(snapshot, answer, clock);
+            CandidateAnswer last = candidates.getLast();
+            var _ = applyAnswer(snapshot, last.answer(), last.clock());
+            for (CandidateAnswer candidate : candidates) {
+                AcceptanceRules.checkFreshness(
+                        candidate.answer().root().header(), candidate.clock().millis());
+            }
         }
     }
 

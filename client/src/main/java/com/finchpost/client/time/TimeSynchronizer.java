@@ -193,10 +193,14 @@ public final class TimeSynchronizer {
 
     /** Rejects {@code pending} unless it is fresh and of a current key epoch. Adopts a recovery, but raises no floor. */
     public void checkAnswer(PendingAnswer pending) throws AttemptException, InterruptedException {
+        checkAnswer(pending, awaitClock(pending));
+    }
+
+    /** Like the other overload, with the result of {@link #awaitClock}. */
+    public void checkAnswer(PendingAnswer pending, AnswerClock answerClock) throws AttemptException {
         VersionHeader header = pending.getAnswer().root().header();
         try {
-            AcceptanceRules.checkFreshness(
-                    header, awaitClock(pending).upperBound().millis());
+            AcceptanceRules.checkFreshness(header, answerClock.upperBound().millis());
             trust.getSnapshot().checkNotRetired(header.keyEpoch());
             trust.adoptRecovery(pending.getChain());
         } catch (VerificationException e) {

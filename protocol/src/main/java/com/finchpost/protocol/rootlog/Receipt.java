@@ -1,8 +1,13 @@
 package com.finchpost.protocol.rootlog;
 
+import static com.google.common.base.Preconditions.checkArgument;
+import static java.util.Objects.requireNonNullElse;
+
 import com.finchpost.protocol.RejectionReason;
 import com.finchpost.protocol.VerificationException;
 import com.finchpost.protocol.codec.Bytes;
+import com.finchpost.protocol.codec.Hash;
+import com.finchpost.protocol.company.CompanyHost;
 import com.finchpost.protocol.company.CompanyId;
 import com.finchpost.protocol.company.CompanyKeys;
 import com.finchpost.protocol.config.ClientConfig;
@@ -12,28 +17,51 @@ import com.finchpost.protocol.proof.Answer;
 import com.finchpost.protocol.proof.KeyRange;
 import com.finchpost.protocol.proof.Query;
 import com.finchpost.protocol.proof.RangeResult;
+import com.finchpost.protocol.redirect.RedirectRanges;
+import com.finchpost.protocol.redirect.Resolution;
 import com.finchpost.protocol.tree.TreeId;
 import com.finchpost.protocol.trust.TrustChain;
 import com.finchpost.protocol.trust.TrustRoot;
 import com.finchpost.protocol.version.SignedRoot;
+import java.util.ArrayList;
 import java.util.Base64;
 import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * An answer together with its root's entry in the public log, which verifies without a network or a clock. It is
  * untrusted until {@link #verify} passes.
  *
+ * @param company whose records the answer has
+ * @param address what was looked up, which {@code redirects} lead to {@code company}. Format 1 has neither, and does not
+ *     show whether {@code company} is an alias or a marketplace
  * @param trustRoots of consecutive key epochs, ending with the answer's
  * @param answer the answer to {@link #createQuery}, in base64
  * @param logProof an encoded {@link LogProof}, in base64
  */
 public record Receipt(
-        int format, String company, int reviewCount, List<String> trustRoots, String answer, String logProof) {
-    private static final int FORMAT = 1;
+        int format,
+        String company,
+        @Nullable String address,
+        @Nullable Map<String, String> redirects,
+        int reviewCount,
+        List<String> trustRoots,
+        String answer,
+        String logProof) {
+    private static final int UNRESOLVED_FORMAT = 1;
+    private static final int FORMAT = 2;
 
-    /** What a receipt proves. {@code cosigners} names the configured witnesses that have cosigned {@code checkpoint}. */
+    /**
+     * What a receipt proves.
+     *
+     * @param resolution null for format 1
+     * @param cosigners the configured witnesses that have cosigned {@code checkpoint}
+     */
     public record Contents(
             SignedRoot root,
+            @Nullable Resolution resolution,
+            Map<String, String> redirects,
             RangeResult score,
             RangeResult reviews,
             Checkpoint checkpoint,
@@ -41,27 +69,46 @@ public record Receipt(
             List<String> cosigners) {}
 
     public Receipt {
-        ConfigFormat.checkFormat(format, FORMAT);
+        boolean isResolved = format != UNRESOLVED_FORMAT;
+        if (isResolved) {
+            ConfigFormat.checkFormat(format, FORMAT);
+        }
+        checkArgument(
+                (address != null) == isResolved && (redirects != null) == isResolved,
+                "format is %s, but exactly format %s has address and redirects",
+                format,
+                FORMAT);
     }
 
+    /** Keeps the path of {@code address} only if it names a seller. */
     public static Receipt of(
-            CompanyId company, int reviewCount, List<TrustRoot> trustRoots, Bytes answer, LogProof proof) {
+            String address,
+            Map<String, String> redirects,
+            int reviewCount,
+            List<TrustRoot> trustRoots,
+            Bytes answer,
+            LogProof proof) {
+        Resolution resolution = Resolution.resolveAddress(address, redirects);
         return new Receipt(
                 FORMAT,
-                company.toString(),
+                resolution.company(),
+                resolution.requested() + (resolution.seller() == null ? "" : CompanyHost.extractPath(address)),
+                redirects,
                 reviewCount,
                 trustRoots.stream().map(root -> root.getEncoded().toUtf8()).toList(),
                 Base64.getEncoder().encodeToString(answer.array()),
                 Base64.getEncoder().encodeToString(proof.encode()));
     }
 
-    /** Returns the query for the score and the newest reviews. It is part of the receipt's format. */
-    public static Query createQuery(CompanyId company, int reviewCount) {
-        KeyRange score = CompanyKeys.createScoreRange(company.partitionHash());
-        return new Query(
-                reviewCount == 0
-                        ? List.of(score)
-                        : List.of(score, CompanyKeys.createReviewRange(company.partitionHash(), reviewCount)));
+    /** Returns the query for the score, the newest reviews and the redirect records. It is part of the receipt's format. */
+    private Query createQuery(List<String> dependencies) {
+        Hash partitionHash = CompanyId.parse(company).partitionHash();
+        List<KeyRange> ranges = new ArrayList<>(List.of(CompanyKeys.createScoreRange(partitionHash)));
+        if (reviewCount != 0) {
+            ranges.add(CompanyKeys.createReviewRange(partitionHash, reviewCount));
+        }
+        ranges.addAll(RedirectRanges.createRanges(dependencies));
+        return new Query(ranges);
     }
 
     /** Checks the answer and its entry by the offline keys of {@code config}, and requires its quorum of witnesses. */
@@ -69,8 +116,16 @@ public record Receipt(
         TrustRoot signer = TrustChain.verifyEndorsed(trustRoots, config.decodeTrustRoot());
         Answer decoded = Answer.decode(NoteFields.parseBase64(answer));
         signer.verifyRoot(decoded.getRoot());
-        List<RangeResult> results =
-                decoded.verifyProof(TreeId.DATA, createQuery(CompanyId.parse(company), reviewCount));
+        Map<String, String> claimedRedirects = requireNonNullElse(redirects, Map.of());
+        Resolution resolution = address == null ? null : Resolution.resolveAddress(address, claimedRedirects);
+        List<String> dependencies = resolution == null ? List.of() : resolution.dependencies();
+        List<RangeResult> results = decoded.verifyProof(TreeId.DATA, createQuery(dependencies));
+        Map<String, String> provenRedirects = RedirectRanges.extractValues(
+                dependencies, results.subList(results.size() - dependencies.size(), results.size()));
+        if (!provenRedirects.equals(claimedRedirects)
+                || (resolution != null && !resolution.company().equals(company))) {
+            throw VerificationException.badProof("the answer's redirect records do not lead from address to company");
+        }
         LogProof proof = LogProof.decode(NoteFields.parseBase64(logProof));
         proof.verify(signer);
         if (proof.entries().size() != 1 || !proof.containsRoot(decoded.getRoot())) {
@@ -87,8 +142,10 @@ public record Receipt(
         }
         return new Contents(
                 decoded.getRoot(),
+                resolution,
+                provenRedirects,
                 results.getFirst(),
-                reviewCount == 0 ? new RangeResult(List.of(), null) : results.getLast(),
+                reviewCount == 0 ? new RangeResult(List.of(), null) : results.get(1),
                 proof.checkpoint(),
                 proof.entries().getFirst().index(),
                 cosigners);

@@ -196,6 +196,19 @@ class RootLogScenarioTest {
     }
 
     @Test
+    void receiptOfAnAliasProvesItsTarget() throws Exception {
+        runCommand("alias add --config @cluster/admin.json alias.example " + COMPANY);
+        await().atMost(TIMEOUT)
+                .until(() -> runCommand("lookup --state @cli.json alias.example" + CONFIG)
+                        .contains("is an alias"));
+
+        String receipt = runCommand("lookup --state @cli.json --receipt @receipt.json alias.example" + CONFIG);
+
+        assertThat(receipt).contains("alias.example is an alias of " + COMPANY, COMPANY + ": verified", "review/");
+        assertThat(runCommand("verify @receipt.json" + CONFIG)).isEqualTo(receipt);
+    }
+
+    @Test
     void witnessOutageRotationAndRestoreThatLosesVersionsAreNoFork() throws Exception {
         String receipt = runCommand("lookup --state @cli.json --receipt @receipt.json --reviews 2 " + COMPANY + CONFIG);
         assertThat(receipt).contains("cosigned by witness-0, witness-1, witness-2", "review/");
