@@ -14,10 +14,11 @@ import {
   toCompanyRecords,
 } from './company.js';
 import { FilteredLookup } from './filtered-lookup.js';
-import type { AcceptedAnswer, AnswerMetadata } from './network/query-attempt.js';
+import { extendStep, type LookupStep } from './lookup-step.js';
+import type { AnswerMetadata } from './network/query-attempt.js';
 import { decodeUtf8 } from './protocol/bytes.js';
 import { extractPath } from './protocol/company-host.js';
-import { MAX_RECORD_COUNT, Query } from './protocol/query.js';
+import { MAX_RECORD_COUNT } from './protocol/query.js';
 import {
   createRedirectRange,
   MAX_DEPENDENCY_COUNT,
@@ -27,11 +28,7 @@ import {
 } from './redirect.js';
 import type { ReviewFilter } from './review-index.js';
 
-/** As for a filtered page: a mirror that serves one version after the other has about 300 fresh ones. */
-const MAX_RESTART_COUNT = 400;
 const MAX_REVIEW_LIMIT = MAX_RECORD_COUNT - 1 - MAX_DEPENDENCY_COUNT;
-
-type QueryExecutor = (query: Query) => Promise<AcceptedAnswer>;
 
 export interface AddressOptions {
   /** 20 by default. At most 124, or 123 with `includeCounts`, or 61 with a `filter`. */
@@ -46,7 +43,7 @@ export interface AddressOptions {
   readonly knownRedirects?: Redirects | undefined;
 }
 
-export interface AddressAnswer extends AnswerMetadata, CompanyRecords {
+export interface AddressRecords extends CompanyRecords {
   /** It holds at the answer's version. */
   readonly resolution: Resolution;
   /** The redirect records that were followed. */
@@ -55,58 +52,46 @@ export interface AddressAnswer extends AnswerMetadata, CompanyRecords {
   readonly ownerScore?: string | null;
 }
 
-class ResolutionChangedError extends Error {}
+export interface AddressAnswer extends AnswerMetadata, AddressRecords {}
 
 /** @throws RangeError if an argument is invalid */
-export async function lookupAddress(
+export function createAddressStep(
   address: string,
   options: AddressOptions,
-  executeQuery: QueryExecutor,
-): Promise<AddressAnswer> {
+): LookupStep<AddressRecords> {
   const requested = requireCompanyName(address);
   const path = extractPath(address);
-  let redirects = options.knownRedirects ?? [];
-  for (let restartCount = 0; restartCount < MAX_RESTART_COUNT; restartCount++) {
-    let resolution = resolveAddress(requested, path, redirects);
-    const { company, owner, dependencies } = resolution;
-    const ownerRanges = options.includeOwnerScore ? createCompanyRanges(owner, 0) : [];
-    let ownerScore: string | null = null;
-    const executeWithRedirects: QueryExecutor = async ({ ranges }) => {
-      const answer = await executeQuery(
-        new Query([...ranges, ...dependencies.map(createRedirectRange), ...ownerRanges]),
-      );
-      redirects = dependencies.flatMap((dependency, index) => {
-        const record = answer.results[ranges.length + index]?.records[0];
+  const assumed = resolveAddress(requested, path, options.knownRedirects ?? []);
+  const { company, owner, dependencies } = assumed;
+  const ownerRanges = options.includeOwnerScore ? createCompanyRanges(owner, 0) : [];
+  const ranges = [...dependencies.map(createRedirectRange), ...ownerRanges];
+  return extendStep<CompanyRecords, AddressRecords>(
+    createPageStep(company, options),
+    ranges,
+    (results) => {
+      const redirects = dependencies.flatMap((dependency, index) => {
+        const record = results[index]?.records[0];
         return record ? [[dependency, decodeUtf8(record.value)] as const] : [];
       });
-      const ownerResults = answer.results.slice(ranges.length + dependencies.length);
-      ownerScore = toCompanyRecords(owner, ownerResults).score;
-      resolution = resolveAddress(requested, path, redirects);
+      const resolution = resolveAddress(requested, path, redirects);
       if (
         resolution.company !== company ||
         resolution.owner !== owner ||
         resolution.dependencies.join() !== dependencies.join()
       )
-        throw new ResolutionChangedError();
-      return { ...answer, results: answer.results.slice(0, ranges.length) };
-    };
-    try {
-      const page = await fetchPage(company, options, executeWithRedirects);
-      return { ...page, resolution, redirects, ...(options.includeOwnerScore && { ownerScore }) };
-    } catch (error) {
-      if (!(error instanceof ResolutionChangedError)) throw error;
-    }
-  }
-  throw new Error(
-    `the aliases or rules of ${requested} changed between each two of ${MAX_RESTART_COUNT} queries`,
+        return createAddressStep(address, { ...options, knownRedirects: redirects });
+      const ownerScore = toCompanyRecords(owner, results.slice(dependencies.length)).score;
+      return (page) => ({
+        value: { ...page, resolution, redirects, ...(options.includeOwnerScore && { ownerScore }) },
+      });
+    },
   );
 }
 
-async function fetchPage(
+function createPageStep(
   company: string,
   { reviewLimit = DEFAULT_REVIEW_LIMIT, includeCounts = false, filter, ...options }: AddressOptions,
-  executeQuery: QueryExecutor,
-): Promise<AnswerMetadata & CompanyRecords> {
+): LookupStep<CompanyRecords> {
   const maxRecordCount = MAX_REVIEW_LIMIT - (options.includeOwnerScore ? 1 : 0);
   const maxLimit = filter
     ? Math.floor((maxRecordCount - 1) / 2)
@@ -114,9 +99,12 @@ async function fetchPage(
   if (!(reviewLimit >= 0 && reviewLimit <= maxLimit))
     throw new RangeError(`reviewLimit is ${reviewLimit}, expected 0 to ${maxLimit}`);
   const cursor = decodeCursor(options.cursor);
-  if (filter)
-    return new FilteredLookup(company, filter, reviewLimit, cursor).fetchPage(executeQuery);
-  const request = createCompanyRequest(company, reviewLimit, cursor, includeCounts);
-  const { results, ...metadata } = await executeQuery(new Query(request.ranges));
-  return { ...metadata, ...request.convertResults(results) };
+  if (filter) return new FilteredLookup(company, filter, reviewLimit, cursor).createStep();
+  const { ranges, convertResults } = createCompanyRequest(
+    company,
+    reviewLimit,
+    cursor,
+    includeCounts,
+  );
+  return { ranges, evaluateResults: (results) => ({ value: convertResults(results) }) };
 }

@@ -6,7 +6,8 @@
  */
 import { type CompanyRecords, createCompanyRanges, toCompanyRecords } from './company.js';
 import { NotIndexedError } from './errors.js';
-import type { AcceptedAnswer, AnswerMetadata } from './network/query-attempt.js';
+import type { LookupStep } from './lookup-step.js';
+import type { AnswerMetadata } from './network/query-attempt.js';
 import { compareBytes, decodeUtf8 } from './protocol/bytes.js';
 import type { ProvenRecord, RangeResult } from './protocol/proof-verifier.js';
 import {
@@ -14,7 +15,6 @@ import {
   getNextSortKey,
   hashPartitionKey,
   MAX_RECORD_COUNT,
-  Query,
   type Range,
 } from './protocol/query.js';
 import {
@@ -34,8 +34,6 @@ import {
 
 /** A query has the score, the summary, and an entry and a review for each element of the page. */
 export const MAX_FILTERED_REVIEW_LIMIT = (MAX_RECORD_COUNT - 2) / 2;
-/** Each repetition is at a higher version, and a mirror that serves one after the other has about 300 fresh ones. */
-const MAX_QUERY_COUNT = 400;
 const NO_REVIEWS: RangeResult = { records: [], cursor: undefined };
 
 /** `counts` is absent only for an empty filter, while the origin has not indexed the company. */
@@ -83,34 +81,30 @@ export class FilteredLookup {
     ];
   }
 
-  /** @throws NotIndexedError instead of returning a page that may be incomplete */
-  async fetchPage(
-    executeQuery: (query: Query) => Promise<AcceptedAnswer>,
-  ): Promise<FilteredAnswer> {
-    let furtherRanges: Range[] = [];
-    for (let queryCount = 0; queryCount < MAX_QUERY_COUNT; queryCount++) {
-      const ranges = [...this.#baseRanges, ...furtherRanges];
-      const { results, ...metadata } = await executeQuery(new Query(ranges));
-      const summary = decodeSummary(results[1]);
-      const page = (this.reviewLimit > 0 ? results[2] : undefined) ?? NO_REVIEWS;
-      furtherRanges = this.#listRequiredRanges(summary, page);
-      const furtherResults = furtherRanges.flatMap(
-        (required) => results[ranges.findIndex((range) => areRangesEqual(range, required))] ?? [],
-      );
-      if (furtherResults.length < furtherRanges.length) continue;
+  /** The step throws NotIndexedError instead of returning a page that may be incomplete. */
+  createStep(furtherRanges: readonly Range[] = []): LookupStep<CompanyRecords> {
+    const ranges = [...this.#baseRanges, ...furtherRanges];
+    return {
+      ranges,
+      evaluateResults: (results, version) => {
+        const summary = decodeSummary(results[1]);
+        const page = (this.reviewLimit > 0 ? results[2] : undefined) ?? NO_REVIEWS;
+        const requiredRanges = this.#listRequiredRanges(summary, page);
+        const furtherResults = requiredRanges.flatMap(
+          (required) => results[ranges.findIndex((range) => areRangesEqual(range, required))] ?? [],
+        );
+        if (furtherResults.length < requiredRanges.length) return this.createStep(requiredRanges);
 
-      const scan = summary ? undefined : (furtherResults[0] ?? page);
-      const counts = findCounts(summary, scan);
-      if (!counts && this.#isFiltered) throw new NotIndexedError(this.company, metadata.version);
-      let reviews = page;
-      if (this.#isFiltered)
-        reviews = scan ? this.#selectMatches(scan) : this.#joinReviews(page, furtherResults);
-      const records = toCompanyRecords(this.company, [results[0] ?? NO_REVIEWS, reviews]);
-      return { ...metadata, ...records, counts };
-    }
-    throw new Error(
-      `the reviews of ${this.company} changed between each two of ${MAX_QUERY_COUNT} queries`,
-    );
+        const scan = summary ? undefined : (furtherResults[0] ?? page);
+        const counts = findCounts(summary, scan);
+        if (!counts && this.#isFiltered) throw new NotIndexedError(this.company, version);
+        let reviews = page;
+        if (this.#isFiltered)
+          reviews = scan ? this.#selectMatches(scan) : this.#joinReviews(page, furtherResults);
+        const records = toCompanyRecords(this.company, [results[0] ?? NO_REVIEWS, reviews]);
+        return { value: { ...records, counts } };
+      },
+    };
   }
 
   /** The ranges, other than the base ranges, that an answer with this summary and page must have. */

@@ -1,4 +1,4 @@
-import { type AddressAnswer, type AddressOptions, lookupAddress } from './address-lookup.js';
+import { type AddressAnswer, type AddressOptions, createAddressStep } from './address-lookup.js';
 import {
   type CompanyRecords,
   createCompanyRequest,
@@ -10,10 +10,12 @@ import { type ClientConfig, parseClientConfig } from './config.js';
 import type { AttemptFailure } from './errors.js';
 import { type FilteredAnswer, FilteredLookup } from './filtered-lookup.js';
 import { addJsonConversion } from './json.js';
+import { type LookupStep, runSteps } from './lookup-step.js';
 import type { FetchFunction } from './network/node-connection.js';
 import {
   type AcceptedAnswer,
   type AnswerMetadata,
+  type LookupProgress,
   runQueryAttempt,
 } from './network/query-attempt.js';
 import { GatewayCache } from './oblivious/gateway-cache.js';
@@ -129,6 +131,12 @@ export interface LookupOptions {
 export interface CompanyAnswer extends AnswerMetadata {
   /** In the order requested, all from one version. */
   readonly companies: readonly CompanyRecords[];
+}
+
+interface SearchOptions {
+  readonly signal?: AbortSignal | undefined;
+  readonly minTimeSource?: TimeSource;
+  readonly progress?: LookupProgress | undefined;
 }
 
 export interface ClientStatus {
@@ -350,7 +358,8 @@ export class FinchpostClient {
   ): Promise<FilteredAnswer> {
     const host = requireCompanyName(company);
     const lookup = new FilteredLookup(host, filter, reviewLimit, decodeCursor(cursor));
-    return addJsonConversion(await lookup.fetchPage((query) => this.lookupRanges(query, signal)));
+    const { value, metadata } = await this.lookupSteps(lookup.createStep(), signal);
+    return addJsonConversion({ ...metadata, ...value });
   }
 
   /**
@@ -361,13 +370,32 @@ export class FinchpostClient {
     address: string,
     { signal, ...options }: AddressOptions & { readonly signal?: AbortSignal } = {},
   ): Promise<AddressAnswer> {
-    return addJsonConversion(
-      await lookupAddress(address, options, (query) => this.lookupRanges(query, signal)),
-    );
+    const { value, metadata } = await this.lookupSteps(createAddressStep(address, options), signal);
+    return addJsonConversion({ ...metadata, ...value });
   }
 
-  async lookupRanges(query: Query, signal?: AbortSignal): Promise<AcceptedAnswer> {
-    const answer = await this.#searchAnswer(query, 'data', signal);
+  /** Runs a lookup that can take several queries. Only the answer that yields `value` raises the floor. */
+  lookupSteps<Value>(
+    firstStep: LookupStep<Value>,
+    signal?: AbortSignal,
+  ): Promise<{ readonly value: Value; readonly metadata: AnswerMetadata }> {
+    let previous: AcceptedAnswer | undefined;
+    return runSteps(firstStep, async (query, isFinal) => {
+      previous = await this.#lookupData(query, signal, { isFinal, previous });
+      return previous;
+    });
+  }
+
+  lookupRanges(query: Query, signal?: AbortSignal): Promise<AcceptedAnswer> {
+    return this.#lookupData(query, signal);
+  }
+
+  async #lookupData(
+    query: Query,
+    signal?: AbortSignal,
+    progress?: LookupProgress,
+  ): Promise<AcceptedAnswer> {
+    const answer = await this.#searchAnswer(query, 'data', { signal, progress });
     this.#lastSource = answer.node;
     this.#refreshDirectoryIfDue(answer.node);
     // The timer lets the caller use the answer first.
@@ -382,7 +410,10 @@ export class FinchpostClient {
    */
   async synchronizeTime(signal?: AbortSignal): Promise<void> {
     const minSource = this.#time.accepted === 'origin' ? 'proof' : 'delegated_proof';
-    const { node } = await this.#searchAnswer(createProbeQuery(), 'directory', signal, minSource);
+    const { node } = await this.#searchAnswer(createProbeQuery(), 'directory', {
+      signal,
+      minTimeSource: minSource,
+    });
     if (this.#hasShields) await this.#keyEpochMonitor.checkIfDue(node);
     await Promise.all([this.#time.linkExternalClocks(), this.#hints.waitForWrites()]);
   }
@@ -457,12 +488,11 @@ export class FinchpostClient {
   #searchAnswer(
     query: Query,
     tree: TreeName,
-    signal?: AbortSignal,
-    minTimeSource?: TimeSource,
+    options: SearchOptions = {},
   ): Promise<AcceptedAnswer> {
     return this.#searchPermits.runTask(
-      (releasePermit) => this.#runSearch(query, tree, releasePermit, signal, minTimeSource),
-      signal,
+      (releasePermit) => this.#runSearch(query, tree, releasePermit, options),
+      options.signal,
     );
   }
 
@@ -470,13 +500,12 @@ export class FinchpostClient {
     query: Query,
     tree: TreeName,
     onStalled: () => void,
-    signal?: AbortSignal,
-    minTimeSource?: TimeSource,
+    { signal, minTimeSource, progress }: SearchOptions,
   ): Promise<AcceptedAnswer> {
     if (this.#directory.applyRecovery(this.trustStore.verifier.recoveryEpoch)) {
       this.#updateDirectory();
     }
-    const runAttempt = this.#createTask(query, tree, minTimeSource);
+    const runAttempt = this.#createTask(query, tree, minTimeSource, progress);
     const answer = this.#searcher.runLookup(
       async (attempt) => {
         const result = await runAttempt(attempt);
@@ -492,7 +521,12 @@ export class FinchpostClient {
     });
   }
 
-  #createTask(query: Query, tree: TreeName, minTimeSource = this.#minTimeSource) {
+  #createTask(
+    query: Query,
+    tree: TreeName,
+    minTimeSource = this.#minTimeSource,
+    progress?: LookupProgress,
+  ) {
     const context = {
       query,
       tree,
@@ -500,6 +534,7 @@ export class FinchpostClient {
       clock: this.#clock,
       time: this.#time,
       minTimeSource,
+      progress,
       lock: new AcceptanceLock(this.#store, this.#clock),
       lastSource: this.#lastSource,
       overtakenCountsByUrl: new Map<string, number>(),

@@ -1,5 +1,15 @@
-export type { AddressAnswer, AddressOptions } from './address-lookup.js';
-export { type CompanyRecords, createCompanyRanges, DEFAULT_REVIEW_LIMIT } from './company.js';
+export {
+  type AddressAnswer,
+  type AddressOptions,
+  type AddressRecords,
+  createAddressStep,
+} from './address-lookup.js';
+export {
+  type CompanyRecords,
+  createCompanyRanges,
+  createCompanyRequest,
+  DEFAULT_REVIEW_LIMIT,
+} from './company.js';
 export { decodeCompactConfig, encodeCompactConfig } from './compact-config.js';
 export {
   type ClientConfig,
@@ -22,6 +32,7 @@ export {
   FinchpostClient,
   type LookupOptions,
 } from './finchpost-client.js';
+export { extendStep, type LookupStep, type StepOutcome } from './lookup-step.js';
 export type { FetchFunction } from './network/node-connection.js';
 export type { AcceptedAnswer, AnswerMetadata } from './network/query-attempt.js';
 export type { NodeEntry } from './policy/node-directory.js';

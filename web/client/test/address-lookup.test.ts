@@ -2,11 +2,13 @@ import assert from 'node:assert/strict';
 import { readFileSync } from 'node:fs';
 import { join } from 'node:path';
 import { it } from 'node:test';
-import { lookupAddress } from '../src/address-lookup.js';
+import { decodeQuery } from '../scripts/verdict.js';
+import { createAddressStep } from '../src/address-lookup.js';
 import { extractPath, type Query, type Resolution, resolveAddress } from '../src/index.js';
+import { runSteps } from '../src/lookup-step.js';
 import { createRedirectRange } from '../src/redirect.js';
 import { normalizeCompanyName } from '../src/seller-name.js';
-import { FakeFleet } from './support/fake-fleet.js';
+import { createResponse, FakeFleet } from './support/fake-fleet.js';
 import { ReferenceTree } from './support/reference-tree.js';
 import { createRecord, createVersion } from './support/test-network.js';
 
@@ -66,7 +68,8 @@ for (const [address, company, score, queryCount] of [
     const queries: Query[] = [];
     const executeQuery = (query: Query) => (queries.push(query), client.lookupRanges(query));
 
-    const answer = await lookupAddress(address, { reviewLimit: 124 }, executeQuery);
+    const step = createAddressStep(address, { reviewLimit: 124 });
+    const { value: answer } = await runSteps(step, executeQuery);
 
     assert.deepEqual([answer.company, answer.score, queries.length], [company, score, queryCount]);
     assert.deepEqual(
@@ -74,7 +77,7 @@ for (const [address, company, score, queryCount] of [
       answer.resolution.dependencies.map(createRedirectRange),
     );
     const options = { filter: {}, reviewLimit: 61, knownRedirects: answer.redirects };
-    await lookupAddress(address, options, executeQuery);
+    await runSteps(createAddressStep(address, options), executeQuery);
     assert.equal(queries.length, queryCount + 1);
   });
 }
@@ -85,4 +88,32 @@ it('a known redirect that has changed is not followed', async () => {
   const knownRedirects = [['second.example', 'alias shop.example']] as const;
   const client = await fleet.openClient();
   assert.equal((await client.lookupAddress('second.example', { knownRedirects })).score, '4.4');
+});
+
+it('an alias lookup continues at a version below its first answer', async () => {
+  const fleet = new FakeFleet(0);
+  fleet.current = createVersion({ version: 25, data: createTree() });
+  fleet.intercept = (request) => {
+    const response = fleet.serveHonestly(request);
+    if (request.path === '/v1/lookup')
+      fleet.current = createVersion({ version: 15, data: createTree() });
+    return response;
+  };
+  const client = await fleet.openClient({ retryDurationMs: 0 });
+  assert.equal((await client.lookupAddress('second.example')).version, 15n);
+  assert.equal(client.getStatus().floorVersion, 15n);
+});
+
+it('a mirror that alternates between two versions does not end the lookup', async () => {
+  const fleet = new FakeFleet(1);
+  const earlier = createVersion({ version: 15, data: createTree() });
+  fleet.current = createVersion({ version: 16, data: createTree('market.example') });
+  let answerCount = 0;
+  fleet.intercept = ({ nodeId, path, parameters }) => {
+    if (nodeId === 'origin' || path !== '/v1/lookup') return undefined;
+    const query = decodeQuery(Buffer.from(parameters.get('q') ?? '', 'base64url'));
+    return createResponse((answerCount++ % 2 ? earlier : fleet.current).createAnswer(query));
+  };
+  const client = await fleet.openClient();
+  assert.equal((await client.lookupAddress('second.example')).company, 'market.example');
 });

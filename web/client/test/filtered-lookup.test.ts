@@ -9,6 +9,7 @@ import {
   NotIndexedError,
   type ReviewFilter,
 } from '../src/index.js';
+import { runSteps } from '../src/lookup-step.js';
 import { parseFacets } from '../src/review-index.js';
 import { FakeFleet } from './support/fake-fleet.js';
 import { ReferenceTree } from './support/reference-tree.js';
@@ -89,7 +90,8 @@ for (const reviewCount of [0, 1, 19, 20, 60]) {
       let cursor: Uint8Array | undefined;
       do {
         let queryCount = 0;
-        const page = await new FilteredLookup(COMPANY, filter, 7, cursor).fetchPage((query) => {
+        const step = new FilteredLookup(COMPANY, filter, 7, cursor).createStep();
+        const { value: page } = await runSteps(step, (query) => {
           assert.ok(++queryCount <= 2);
           return client.lookupRanges(query);
         });
@@ -111,7 +113,8 @@ it('a review that arrives between the queries causes a third', async () => {
     createTree([...reviews, { id: 0, rating: 1, language: 'en' }], 'complete'),
   );
   let queryCount = 0;
-  const page = await new FilteredLookup(COMPANY, { rating: 1 }, 2, undefined).fetchPage((query) =>
+  const step = new FilteredLookup(COMPANY, { rating: 1 }, 2, undefined).createStep();
+  const { value: page } = await runSteps(step, (query) =>
     (queryCount++ === 0 ? earlier : later).lookupRanges(query),
   );
   assert.deepEqual(
@@ -125,6 +128,7 @@ for (const index of ['none', 'partial'] as const) {
   it(`a large company whose index is ${index} has no filtered page and no counts`, async () => {
     const client = await openClient(createTree(createReviews(20), index));
     await assert.rejects(client.lookupFiltered(COMPANY, { rating: 1 }), NotIndexedError);
+    assert.equal(client.getStatus().floorVersion, undefined);
     const page = await client.lookupFiltered(COMPANY, {});
     assert.deepEqual([page.reviews.length, page.counts], [20, undefined]);
     const { companies } = await client.lookupCompanies([COMPANY], { includeCounts: true });

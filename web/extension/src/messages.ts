@@ -48,6 +48,8 @@ export interface SiteAnswer extends Omit<CompanyRecords, 'cursor' | 'redirect'>,
   readonly isScoreOnly?: boolean;
   /** What `reviews` match. `counts` covers all reviews. */
   readonly filter?: ReviewFilter | undefined;
+  /** Whether this is the page of the request's `PageCursor`. Otherwise it is the unfiltered first one. */
+  readonly followsCursor?: boolean;
   readonly nextPage?: PageCursor;
   /** Whether any accepted root has conflicted with the public log, so that the key may sign forgeries. */
   readonly hasLogConflict?: boolean;
@@ -58,7 +60,8 @@ export interface SiteAnswer extends Omit<CompanyRecords, 'cursor' | 'redirect'>,
 
 export interface SiteFailure {
   readonly kind: 'unavailable';
-  readonly cause: 'network' | 'clock' | 'storage' | 'consent' | 'permission' | 'extension';
+  readonly cause:
+    'network' | 'clock' | 'storage' | 'consent' | 'disclosure' | 'permission' | 'extension';
 }
 
 export interface Diagnostics {
@@ -180,6 +183,11 @@ export async function requestLookup(
     await waitForTimeout(100 * sendCount);
   }
   return { kind: 'unavailable', cause: 'extension' };
+}
+
+/** In Chromium, a content script outlives an update, but no longer receives notifications or settings. */
+export function isExtensionConnected(): boolean {
+  return (chrome.runtime as { id?: string } | undefined)?.id !== undefined;
 }
 
 /** Whether the worker confirms that it has accepted no later version or key epoch. Uses no network. */

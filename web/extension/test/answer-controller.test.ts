@@ -26,26 +26,34 @@ class TestView {
   readonly document = Object.assign(new EventTarget(), { hidden: false });
   readonly requests: {
     page?: PageCursor;
+    signal: AbortSignal;
     resolve: (response: SiteAnswer | SiteFailure) => void;
   }[] = [];
   readonly controller = new AnswerController(
     'shop.example',
-    { renderState: (state) => (this.#state = state), isPaused: () => this.isPaused },
     {
-      requestLookup: (_host, page) =>
-        new Promise((resolve) => this.requests.push({ page, resolve })),
+      renderState: (state) => (this.#state = state),
+      isPaused: () => this.isPaused,
+      showsOnlyScore: () => this.showsOnlyScore,
+    },
+    {
+      requestLookup: (_host, page, _source, signal) =>
+        new Promise((resolve) => this.requests.push({ page, signal, resolve })),
       requestRevalidation: ({ keyEpoch, version, host }) =>
         Promise.resolve(
           keyEpoch === this.workerKeyEpoch &&
             Number(version) >= (host ? this.domainVersion : this.floorVersion),
         ),
       addNotificationListener: (listener) => (this.#notificationListener = listener),
+      isExtensionConnected: () => this.isConnected,
       startInterval: (callback, intervalMs) => setInterval(callback, intervalMs),
       clock: () => ({ wallMs: Date.now(), monotonicMs: Date.now() }),
       document: this.document,
     },
   );
   isPaused = false;
+  showsOnlyScore = false;
+  isConnected = true;
   floorVersion = 1;
   domainVersion = 1;
   workerKeyEpoch = '1';
@@ -187,7 +195,7 @@ it('a late response does not replace a newer one', async () => {
 it('an empty later page leads to the first page, not to "No reviews"', async () => {
   const view = await showAnswer();
   view.controller.showNextPage();
-  await view.sendResponse(1, { ...ANSWER, score: null, version: '2' });
+  await view.sendResponse(1, { ...ANSWER, score: null, version: '2', followsCursor: true });
   assert.equal(view.readDisplay(), '1');
   assert.deepEqual(
     view.requests.map(({ page }) => page),
@@ -294,4 +302,64 @@ it('an answer that the notification of a key recovery overtakes is not shown', a
   view.adoptKeyEpoch('2');
   await view.sendResponse(0, ANSWER);
   assert.deepEqual([view.readDisplay(), view.requests.length], ['loading', 2]);
+});
+
+for (const [change, applyChange] of [
+  ['its tab is hidden', (view: TestView) => view.setHidden(true)],
+  ['it is paused', (view: TestView) => (view.isPaused = true)],
+  ['it returns to only the score', (view: TestView) => (view.showsOnlyScore = true)],
+] as const) {
+  it(`a view ends its search for a page when ${change}`, async () => {
+    const view = await showAnswer();
+    view.controller.showNextPage();
+    applyChange(view);
+    advanceTime(20_000);
+    assert.deepEqual(
+      view.requests.slice(1).map(({ signal }) => signal.aborted),
+      [true],
+    );
+  });
+}
+
+it('a tab whose search was ended searches again when it returns', async () => {
+  const view = new TestView();
+  view.controller.start();
+  view.setHidden(true);
+  view.setHidden(false);
+  await view.sendResponse(0, { kind: 'unavailable', cause: 'consent' });
+  await view.sendResponse(1, ANSWER);
+  assert.equal(view.readDisplay(), '1');
+});
+
+it('a view that shows only the score refreshes without its filter, until it shows reviews', async () => {
+  const view = await showAnswer();
+  view.controller.applyFilter({ rating: 1 });
+  await view.sendResponse(1, { ...ANSWER, followsCursor: true });
+  view.showsOnlyScore = true;
+  advanceTime(250_000);
+  await view.sendResponse(2, { ...ANSWER, isScoreOnly: true });
+  view.showsOnlyScore = false;
+  view.controller.updateView();
+  assert.deepEqual(
+    view.requests.map(({ page }) => page?.filter?.rating),
+    [undefined, 1, undefined, 1],
+  );
+});
+
+it('a view whose cursor the worker has dropped refreshes the first page', async () => {
+  const view = await showAnswer();
+  view.controller.showNextPage();
+  await view.sendResponse(1, { ...ANSWER, company: 'other.example' });
+  advanceTime(250_000);
+  assert.deepEqual(
+    view.requests.map(({ page }) => page),
+    [undefined, ANSWER.nextPage, undefined],
+  );
+});
+
+it('a view that an update has disconnected withdraws its answer', async () => {
+  const view = await showAnswer();
+  view.isConnected = false;
+  advanceTime(1000);
+  assert.equal(view.readDisplay(), 'unavailable');
 });

@@ -1,11 +1,12 @@
 import assert from 'node:assert/strict';
 import { it } from 'node:test';
 import { hashPartitionKey } from '@finchpost/client';
-import { FakeFleet } from '../../client/test/support/fake-fleet.js';
+import { createResponse, FakeFleet } from '../../client/test/support/fake-fleet.js';
 import { ReferenceTree } from '../../client/test/support/reference-tree.js';
 import { createRecord, createVersion } from '../../client/test/support/test-network.js';
 import { AnswerCache } from '../src/background/answer-cache.js';
 import { lookupSite } from '../src/background/site-lookup.js';
+import { ConsentRequiredError } from '../src/background/site-steps.js';
 
 const COVERING_SCORE = '{"rating": 4, "covers_subdomains": true}';
 const RULES = 'sellers /stores/{seller}';
@@ -78,7 +79,8 @@ it("a seller's next page takes one query, and is no page of another seller", asy
   const earlierCount = listQueries().length;
   assert.equal((await lookupPage('/stores/large', nextPage)).reviews.length, 5);
   assert.equal(listQueries().length, earlierCount + 1);
-  assert.equal((await lookupPage('/stores/scam', nextPage)).score, null);
+  const { company, score, followsCursor } = await lookupPage('/stores/scam', nextPage);
+  assert.deepEqual([company, score, followsCursor], ['market.example~scam', '1', false]);
 });
 
 it('neither a cached nor a shared lookup answers for another seller', async () => {
@@ -130,13 +132,46 @@ for (const host of ['m.market.example', 'm.markt.example'])
     assert.equal(await lookupDuringEdit(host, [['market.example', '4']]), null);
   });
 
-it(
-  'a subdomain that gets its first record between two queries shows that record',
-  { todo: "only the first query has the subdomain's records" },
-  async () => {
-    assert.equal(await lookupDuringEdit('m.market.example', [['m.market.example', '2']]), '2');
-  },
-);
+it('a subdomain that gets its first record between two queries shows that record', async () => {
+  assert.equal(await lookupDuringEdit('m.market.example', [['m.market.example', '2']]), '2');
+});
+
+it("a seller's page does not wait for the lookup of another seller", async () => {
+  const slowFleet = new FakeFleet(1);
+  slowFleet.current = fleet.current;
+  const slowSeller = Buffer.from(hashPartitionKey('market.example~slow'));
+  slowFleet.intercept = ({ parameters }) =>
+    Buffer.from(parameters.get('q') ?? '', 'base64url').includes(slowSeller)
+      ? createResponse(new Uint8Array(), 500)
+      : undefined;
+  const slowClient = await slowFleet.openClient({ retryDurationMs: 0 });
+  const cache = new AnswerCache();
+  const outcomes = await Promise.allSettled(
+    ['/stores/slow', '/stores/scam'].map((path) =>
+      cache.getAnswer(slowClient, 'market.example', undefined, path),
+    ),
+  );
+  assert.deepEqual(
+    outcomes.map(({ status }) => status),
+    ['rejected', 'fulfilled'],
+  );
+});
+
+it("a lookup without consent to a seller's id fails only on a seller's page, and sends none", async () => {
+  const earlierCount = listQueries().length;
+  const lookupPath = (host: string, path: string) =>
+    lookupSite(client, host, undefined, undefined, path, false, false);
+  for (const host of ['market.example', 'markt.example', 'm.markt.example']) {
+    await assert.rejects(lookupPath(host, '/stores/scam'), ConsentRequiredError);
+    assert.equal((await lookupPath(host, '/help')).answer.company, 'market.example');
+  }
+  const seller = Buffer.from(hashPartitionKey('market.example~scam'));
+  assert.ok(
+    !listQueries()
+      .slice(earlierCount)
+      .some((query) => query.includes(seller)),
+  );
+});
 
 it("a seller's next page needs a marketplace that still covers subdomains", async () => {
   const resolution = {

@@ -69,3 +69,17 @@ it("a host gets a parent's records only if its nearest parent with records cover
   const { answer } = await lookupSite(client, 'outlet.chain.example');
   assert.deepEqual([answer.company, answer.score], ['chain.example', COVERING_SCORE]);
 });
+
+it('a host with 46 labels shows its own records, also on later pages', async () => {
+  const fleet = new FakeFleet(1);
+  const host = `${'a.'.repeat(44)}shop.example`;
+  const records = [
+    createRecord('shop.example', 'score', COVERING_SCORE),
+    ...Array.from({ length: 25 }, (_, index) => createRecord(host, `review/${100 + index}`, '{}')),
+  ];
+  fleet.current = createVersion({ data: new ReferenceTree(records, 2) });
+  const client = await fleet.openClient();
+  const { company, reviews, nextPage } = (await lookupSite(client, host)).answer;
+  assert.deepEqual([company, reviews.length], [host, 20]);
+  assert.equal((await lookupSite(client, host, nextPage)).answer.reviews.length, 5);
+});

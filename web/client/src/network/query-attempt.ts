@@ -1,11 +1,12 @@
 import { base64urlnopad } from '@scure/base';
 import { TransportError } from '../errors.js';
+import type { FinalityTest } from '../lookup-step.js';
 import type { NodeEntry } from '../policy/node-directory.js';
 import { readAnswerRoot } from '../protocol/answer-decoder.js';
 import { ByteReader, utf8ToBytes } from '../protocol/bytes.js';
 import type { RangeResult } from '../protocol/proof-verifier.js';
 import type { Query, TreeName } from '../protocol/query.js';
-import { parseSignedRoot } from '../protocol/signed-root.js';
+import { parseSignedRoot, type SignedRoot } from '../protocol/signed-root.js';
 import { VerificationError } from '../protocol/verification-error.js';
 import { type AuthenticAnswer, checkFreshness, MAX_ROOT_AGE_MS } from '../protocol/verifier.js';
 import type { Attempt } from '../selection/searcher.js';
@@ -46,6 +47,13 @@ export interface AcceptedAnswer extends AnswerMetadata {
   readonly results: readonly RangeResult[];
 }
 
+/** The state of a lookup that can take several queries. */
+export interface LookupProgress {
+  readonly isFinal: FinalityTest;
+  /** The answer to the lookup's previous query. */
+  previous: AnswerMetadata | undefined;
+}
+
 export interface QueryContext {
   readonly query: Query;
   readonly tree: TreeName;
@@ -53,6 +61,7 @@ export interface QueryContext {
   readonly clock: DeviceClock;
   readonly time: TimeSynchronizer;
   readonly minTimeSource: TimeSource;
+  readonly progress?: LookupProgress | undefined;
   readonly lock: AcceptanceLock;
   /** The node of the client's last answer, whose root other nodes may still lack. */
   readonly lastSource: NodeEntry | undefined;
@@ -159,7 +168,7 @@ export async function verifyResponse(
 }
 
 /**
- * Checks the time and the floor, and raises the floor.
+ * Checks the time and the floor, and raises the floor if the lookup will return the answer.
  *
  * @returns undefined if a concurrent lookup has overtaken the answer
  */
@@ -190,16 +199,16 @@ export async function acceptResponse(
 
 /** Returns undefined if `answer` has the requested `minVersion`, but is below the floor by now. */
 async function tryAcceptAnswer(
-  { trustStore, tree, lock }: QueryContext,
+  { trustStore, tree, lock, progress }: QueryContext,
   answer: AuthenticAnswer,
   signer: CandidateTrust,
   { readUpperBound: clock, source }: AnswerClock,
   minVersion: bigint,
-  { searchSignal }: Attempt,
+  { node, searchSignal }: Attempt,
 ): Promise<Pick<AnswerMetadata, 'ageMs' | 'timeSource'> | undefined> {
-  const tryCommit = async () => {
+  const passesUnlessOvertaken = async (check: () => Promise<void> | void) => {
     try {
-      await trustStore.commitAnswer(answer, signer.chain, clock);
+      await check();
       return true;
     } catch (error) {
       const isRollback = error instanceof VerificationError && error.reason === 'rollback';
@@ -207,16 +216,38 @@ async function tryAcceptAnswer(
       throw error;
     }
   };
+  const tryCommit = () =>
+    passesUnlessOvertaken(() => trustStore.commitAnswer(answer, signer.chain, clock));
+  const isIntermediate =
+    tree === 'data' && !!progress && !progress.isFinal(answer.results, answer.root.version);
   // A floor that no lookup has returned could exclude the only reachable honest node.
-  const raisesFloor = tree === 'data';
+  const raisesFloor = tree === 'data' && !isIntermediate;
   // A recovery does not wait for the lock, behind answers of the key that it retires.
   if (!raisesFloor || signer.chain.some((root) => root.isRecovery)) {
-    trustStore.checkAnswer(answer, signer.verifier, clock);
+    const checkAnswer = () => trustStore.checkAnswer(answer, signer.verifier, clock);
+    // An intermediate answer only determines the next query, so it may have been overtaken.
+    if (isIntermediate) await passesUnlessOvertaken(checkAnswer);
+    else checkAnswer();
     await trustStore.adoptRecovery(signer.chain);
     trustStore.checkEpochNotVoided(answer.root.keyEpoch);
   }
+  if (isIntermediate) checkProgress(progress, node, answer.root);
   if (raisesFloor && !(await lock.runLocked(searchSignal, tryCommit))) return undefined;
   // The process may have been paused while it stored the floor.
   checkFreshness(answer.root, clock());
   return { ageMs: Math.max(0, clock() - answer.root.timestamp), timeSource: source };
+}
+
+/**
+ * A node could prolong a lookup by alternating between two versions, since its intermediate answers
+ * raise no floor. It fails once for each step back, so the search moves on but excludes no node.
+ */
+function checkProgress(progress: LookupProgress, node: NodeEntry, { version }: SignedRoot): void {
+  const { previous } = progress;
+  if (previous?.node.url !== node.url || version >= previous.version) return;
+  progress.previous = undefined;
+  throw new TransportError(
+    'unreachable',
+    `version ${version} is below version ${previous.version} of its previous answer`,
+  );
 }

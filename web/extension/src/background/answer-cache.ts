@@ -26,7 +26,8 @@ interface PendingLookup {
  */
 export class AnswerCache {
   readonly #entriesByHost = new Map<string, Entry>();
-  readonly #pendingLookupsByHost = new Map<string, PendingLookup>();
+  /** By host and path: before its answer, a lookup may be for any seller. */
+  readonly #pendingLookupsByAddress = new Map<string, PendingLookup>();
 
   /** @param isScoreOnly whether the answers lack reviews and counts */
   constructor(
@@ -39,7 +40,8 @@ export class AnswerCache {
     client: FinchpostClient,
     host: string,
     signal?: AbortSignal,
-    path?: string,
+    path = '',
+    allowsSellerId = true,
   ): Promise<SiteResult> {
     const entry = this.#entriesByHost.get(host);
     if (
@@ -51,37 +53,30 @@ export class AnswerCache {
       if (metadata) return { answer: { ...entry.answer, ageMs: metadata.ageMs }, metadata };
     }
     signal?.throwIfAborted();
-    const pending = this.#pendingLookupsByHost.get(host);
-    const lookup = pending?.waiterCount ? pending : this.#startLookup(client, host, path);
+    const pending = this.#pendingLookupsByAddress.get(host + path);
+    const lookup = pending?.waiterCount
+      ? pending
+      : this.#startLookup(host + path, (sharedSignal) =>
+          this.#lookupAndStore(client, host, sharedSignal, path, allowsSellerId),
+        );
     lookup.waiterCount++;
     signal?.addEventListener('abort', () => {
       if (--lookup.waiterCount === 0) lookup.controller.abort();
     });
-    const result = await lookup.result;
-    // The shared lookup may have been for another seller's page.
-    return appliesToPath(result.answer, path)
-      ? result
-      : this.#lookupSite(client, host, signal, path);
+    return lookup.result;
   }
 
-  async #lookupSite(
-    client: FinchpostClient,
-    host: string,
-    signal: AbortSignal | undefined,
-    path: string | undefined,
-  ): Promise<SiteResult> {
-    const { isScoreOnly } = this;
-    const result = await lookupSite(client, host, undefined, signal, path, isScoreOnly);
-    return isScoreOnly ? { ...result, answer: { ...result.answer, isScoreOnly } } : result;
-  }
-
-  #startLookup(client: FinchpostClient, host: string, path: string | undefined): PendingLookup {
+  #startLookup(
+    address: string,
+    runLookup: (signal: AbortSignal) => Promise<SiteResult>,
+  ): PendingLookup {
     const controller = new AbortController();
-    const result = this.#lookupAndStore(client, host, controller.signal, path).finally(() => {
-      if (this.#pendingLookupsByHost.get(host) === lookup) this.#pendingLookupsByHost.delete(host);
+    const result = runLookup(controller.signal).finally(() => {
+      if (this.#pendingLookupsByAddress.get(address) === lookup)
+        this.#pendingLookupsByAddress.delete(address);
     });
     const lookup: PendingLookup = { result, controller, waiterCount: 0 };
-    this.#pendingLookupsByHost.set(host, lookup);
+    this.#pendingLookupsByAddress.set(address, lookup);
     return lookup;
   }
 
@@ -89,10 +84,21 @@ export class AnswerCache {
     client: FinchpostClient,
     host: string,
     signal: AbortSignal,
-    path: string | undefined,
+    path: string,
+    allowsSellerId: boolean,
   ): Promise<SiteResult> {
+    const { isScoreOnly } = this;
     this.#entriesByHost.delete(host);
-    const result = await this.#lookupSite(client, host, signal, path);
+    const found = await lookupSite(
+      client,
+      host,
+      undefined,
+      signal,
+      path,
+      isScoreOnly,
+      allowsSellerId,
+    );
+    const result = isScoreOnly ? { ...found, answer: { ...found.answer, isScoreOnly } } : found;
     const entry = { ...result, acceptedAt: this.clock() };
     this.#entriesByHost.set(host, entry);
     AbortSignal.timeout(REUSE_DURATION_MS).onabort = () => {

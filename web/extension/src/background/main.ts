@@ -21,7 +21,10 @@ import {
   type WorkerRequest,
 } from '../messages.js';
 import {
+  consentVersion,
   getSiteHiddenSetting,
+  hasCurrentConsent,
+  hasValidChoice,
   installedTimeZone,
   type LookupMode,
   lookupMode,
@@ -42,6 +45,7 @@ import { LookupRegistry } from './lookup-registry.js';
 import { createPrivateFetch, type HeaderListener } from './private-fetch.js';
 import { sessionStore } from './session-store.js';
 import { listCandidateHosts, lookupSite } from './site-lookup.js';
+import { ConsentRequiredError } from './site-steps.js';
 
 /**
  * Firefox's CORS requests carry `Origin: moz-extension://UUID`, which identifies the installation.
@@ -76,6 +80,8 @@ const domainVersions = new DomainVersions();
 const lookups = new LookupRegistry(isLookupAllowed);
 const log = new DiagnosticsLog();
 let currentMode = lookupMode.readValue();
+/** An earlier disclosure allows the lookups of hosts, but names neither sellers' ids nor filters. */
+let isConsentCurrent = hasCurrentConsent();
 let lastClockFailureMs = -Infinity;
 let mayHavePrivateClient = false;
 let pendingClient: Promise<FinchpostClient> | undefined;
@@ -151,16 +157,14 @@ async function handleLookup(request: LookupRequest): Promise<SiteAnswer | SiteFa
   const startMs = performance.now();
   prepareLookup();
   try {
-    const result = await lookups.runLookup(request, async (signal) =>
-      page
-        ? lookupSite(await getClient(), host, page, signal, path)
-        : (request.isScoreOnly ? scoreCache : answerCache).getAnswer(
-            await getClient(),
-            host,
-            signal,
-            path,
-          ),
-    );
+    const result = await lookups.runLookup(request, async (signal) => {
+      const [client, isCurrent] = await Promise.all([getClient(), isConsentCurrent]);
+      if (page?.filter && !isCurrent) throw new ConsentRequiredError('the lookup has a filter');
+      const cache = request.isScoreOnly ? scoreCache : answerCache;
+      return page
+        ? lookupSite(client, host, page, signal, path, false, isCurrent)
+        : cache.getAnswer(client, host, signal, path, isCurrent);
+    });
     if (!result) return { kind: 'unavailable', cause: 'consent' };
     const { answer, metadata } = result;
     domainVersions.recordVersion(host, metadata.version);
@@ -192,6 +196,7 @@ async function handleRevalidation({ keyEpoch, version, host }: Revalidation): Pr
 
 async function getFailureCause(error: unknown, startMs: number): Promise<SiteFailure['cause']> {
   if (error instanceof StorageError) return 'storage';
+  if (error instanceof ConsentRequiredError) return 'disclosure';
   const hasTimedOut = error instanceof DOMException && error.name === 'TimeoutError';
   if (!(error instanceof LookupError || hasTimedOut)) return 'extension';
   if (lastClockFailureMs >= startMs) return 'clock';
@@ -277,14 +282,17 @@ lookupMode.addChangeListener((mode) => {
   if (mode !== 'off') void obtainFirstProof();
 });
 
+consentVersion.addChangeListener(() => {
+  isConsentCurrent = hasCurrentConsent();
+});
 chrome.storage.local.onChanged.addListener(() => lookups.cancelForbiddenLookups());
 
 self.addEventListener('install', () => void loadEncapsulation());
 
-// Also after an update from a release that did not ask.
+// Also after an update from a release that did not ask, or whose disclosure was another.
 chrome.runtime.onInstalled.addListener(() => {
   void installedTimeZone.writeValue(readSystemTimeZone());
-  void lookupMode.isStored().then(async (hasChosen) => {
-    if (!hasChosen) await chrome.runtime.openOptionsPage();
+  void hasValidChoice().then(async (isValid) => {
+    if (!isValid) await chrome.runtime.openOptionsPage();
   });
 });

@@ -1,31 +1,12 @@
 import {
-  type AddressAnswer,
   type AnswerMetadata,
-  type CompanyRecords,
-  DEFAULT_REVIEW_LIMIT,
   type FinchpostClient,
-  MAX_RECORD_COUNT,
   normalizeCompanyHost,
   NotIndexedError,
-  type ReviewFilter,
 } from '@finchpost/client';
 import { getDomain } from 'tldts';
-import {
-  LOOKUP_TIMEOUT_MS,
-  type PageCursor,
-  type SiteAnswer,
-  type SiteResolution,
-} from '../messages.js';
-import { coversSubdomains } from '../ui/record-format.js';
-import {
-  describeResolution,
-  lookupApplicableAddress,
-  lookupUnderParent,
-  resolveRecords,
-} from './redirect-lookup.js';
-
-/** Each candidate needs a score, its counts and at least one review. */
-const MAX_CANDIDATE_COUNT = Math.floor(MAX_RECORD_COUNT / 3);
+import { LOOKUP_TIMEOUT_MS, type PageCursor, type SiteAnswer } from '../messages.js';
+import { createFirstStep, type SiteMatch } from './site-steps.js';
 
 export interface SiteResult {
   readonly answer: SiteAnswer;
@@ -43,16 +24,17 @@ export function listCandidateHosts(host: string): string[] {
     .flatMap((candidate) => normalizeCompanyHost(candidate) ?? [])
     // Normalisation shortens a registrable domain whose first label is `www` to its public suffix.
     .filter((candidate) => candidate.length >= domain.length);
-  return [...new Set(candidates)].slice(-MAX_CANDIDATE_COUNT);
+  return [...new Set(candidates)];
 }
 
 /**
  * Looks up `host`. A host without records gets those of its nearest parent that has any, but only
- * if that parent's score covers subdomains: a platform's tenants are other companies. Every page is
- * requested together with the scores, because the version usually changes between pages. A filter
- * applies to the company that is shown; if that has no index, the result is the unfiltered first page.
- * An alias, or a marketplace's rule that matches `path`, leads to another company in a further query.
- * With `isScoreOnly`, the answer has no reviews or counts, whose size would tell a relay companies apart.
+ * if that parent's score covers subdomains: a platform's tenants are other companies. An alias, or a
+ * marketplace's rule that matches `path`, leads to another company. If that is no longer the company
+ * of `page`, or it has no index for the filter, the result is its unfiltered first page.
+ *
+ * @param isScoreOnly omits the reviews and counts, whose size would tell a relay companies apart
+ * @throws ConsentRequiredError if the lookup needs a seller's id, and `allowsSellerId` is false
  */
 export async function lookupSite(
   client: FinchpostClient,
@@ -61,108 +43,37 @@ export async function lookupSite(
   signal?: AbortSignal,
   path = '',
   isScoreOnly = false,
+  allowsSellerId = true,
 ): Promise<SiteResult> {
-  const options = {
-    signal: AbortSignal.any([AbortSignal.timeout(LOOKUP_TIMEOUT_MS), ...(signal ? [signal] : [])]),
-    cursor: page?.sortKey && Uint8Array.from(page.sortKey),
-  };
-  const candidates = listCandidateHosts(host);
-  try {
-    if (page?.resolution && candidates.includes(page.resolution.host)) {
-      const isParent = page.resolution.host !== host;
-      const { answer, isApplicable } = await lookupApplicableAddress(
-        client,
-        page.resolution.host + path,
-        isParent,
-        {
-          ...options,
-          filter: page.filter,
-          includeCounts: true,
-          knownRedirects: page.resolution.redirects,
-        },
-      );
-      const isSameCompany = answer.company === page.company;
-      return createResolvedResult(host, path, answer, isApplicable && isSameCompany, page.filter);
-    }
-    if (page?.filter && candidates.includes(page.company)) {
-      const { company, score, reviews, cursor, counts, ...metadata } = await client.lookupFiltered(
-        page.company,
-        page.filter,
-        options,
-      );
-      const isApplicable = company === host || coversSubdomains(score);
-      const match = isApplicable ? { company, score, reviews, cursor, counts } : undefined;
-      return createResult(host, match, metadata, page.filter);
-    }
-  } catch (error) {
-    if (!(error instanceof NotIndexedError)) throw error;
-    return lookupSite(client, host, undefined, signal, path);
-  }
-  const content = isScoreOnly ? { reviewLimit: 0 } : { includeCounts: true };
-  const { companies, ...metadata } = await client.lookupCompanies(candidates, {
-    ...options,
-    reviewLimit: Math.min(
-      DEFAULT_REVIEW_LIMIT,
-      Math.floor(MAX_RECORD_COUNT / candidates.length) - 2,
-    ),
-    ...content,
-    includeRedirect: !page,
-  });
-  const nearest = companies.find(
-    ({ score, reviews, cursor, redirect }) =>
-      score !== null || reviews.length > 0 || cursor !== undefined || redirect !== undefined,
-  );
-  if (!nearest) return createResult(host, undefined, metadata);
-  const { company, score, reviews, cursor, counts, redirect } = nearest;
-  const isApplicable = company === host || coversSubdomains(score);
-  const resolved = resolveRecords(nearest, path);
-  // Records that sort before the reviews can displace those that a page or the counts need.
-  const isDisplaced = cursor && (reviews.length === 0 || (redirect !== undefined && !counts));
-  const isAlias = resolved.resolution.owner !== company;
-  if (isAlias || (isApplicable && (resolved.resolution.company !== company || isDisplaced))) {
-    const addressOptions = { ...options, ...content, knownRedirects: resolved.redirects };
-    const isParent = company !== host;
-    const result =
-      isAlias && isParent
-        ? await lookupUnderParent(client, company, path, addressOptions)
-        : await lookupApplicableAddress(client, company + path, isParent, addressOptions);
-    return createResolvedResult(host, path, result.answer, result.isApplicable);
-  }
-  return isApplicable && (!page || page.company === company)
-    ? createResult(host, nearest, metadata, undefined, describeResolution(resolved, path))
-    : createResult(host, undefined, metadata);
+  const site = { host, candidates: listCandidateHosts(host), path, isScoreOnly, allowsSellerId };
+  const timeout = AbortSignal.timeout(LOOKUP_TIMEOUT_MS);
+  const lookupSignal = AbortSignal.any([timeout, ...(signal ? [signal] : [])]);
+  const { value, metadata } = await client
+    .lookupSteps(createFirstStep(site, page), lookupSignal)
+    .catch((error: unknown) => {
+      if (!(error instanceof NotIndexedError)) throw error;
+      return client.lookupSteps(createFirstStep(site), lookupSignal);
+    });
+  return { answer: createAnswer(host, value, metadata), metadata };
 }
 
-function createResolvedResult(
+function createAnswer(
   host: string,
-  path: string,
-  { company, score, reviews, cursor, counts, resolution, redirects, ...metadata }: AddressAnswer,
-  isApplicable: boolean,
-  filter?: ReviewFilter,
-): SiteResult {
-  if (!isApplicable) return createResult(host, undefined, metadata);
-  const match = { company, score, reviews, cursor, counts };
-  const siteResolution = describeResolution({ resolution, redirects }, path);
-  return createResult(host, match, metadata, filter, siteResolution);
-}
-
-function createResult(
-  host: string,
-  match: CompanyRecords | undefined,
+  { records, resolution, page }: SiteMatch,
   metadata: AnswerMetadata,
-  filter?: ReviewFilter,
-  resolution?: SiteResolution,
-): SiteResult {
-  const answer: SiteAnswer = {
+): SiteAnswer {
+  const filter = page?.filter;
+  return {
     kind: 'verified',
-    company: match?.company ?? host,
-    score: match?.score ?? null,
-    reviews: match?.reviews ?? [],
-    counts: match?.counts,
+    company: records?.company ?? host,
+    score: records?.score ?? null,
+    reviews: records?.reviews ?? [],
+    counts: records?.counts,
     filter,
-    nextPage: match?.cursor && {
-      company: match.company,
-      sortKey: [...match.cursor],
+    followsCursor: page !== undefined,
+    nextPage: records?.cursor && {
+      company: records.company,
+      sortKey: [...records.cursor],
       filter,
       ...(resolution && { resolution }),
     },
@@ -172,5 +83,4 @@ function createResult(
     signedAt: metadata.signedAt,
     ageMs: metadata.ageMs,
   };
-  return { answer, metadata };
 }

@@ -5,7 +5,7 @@ import {
   getSiteHiddenSetting,
   type LookupMode,
 } from '../settings.js';
-import { startInterval } from '../timers.js';
+import { startInterval, waitForTimeout } from '../timers.js';
 import {
   AnswerController,
   isAbsence,
@@ -37,6 +37,8 @@ import { waitForParsedBody } from './shop-detection.js';
 
 /** A banner may appear or disappear at any time. */
 const PLACEMENT_INTERVAL_MS = 500;
+/** A navigation that becomes a download, or opens another program, ends without an event. */
+const NAVIGATION_TIMEOUT_MS = 10_000;
 
 /** The lookups for one page, and the overlay that shows their state once the page can hold it. */
 export class Badge {
@@ -183,6 +185,26 @@ class BadgeOverlay {
     this.#overlay.showPopover();
     startInterval(() => this.#updatePlacement(), PLACEMENT_INTERVAL_MS, signal);
     requestAnimationFrame(() => this.#updatePlacement());
+    if (TARGET_BROWSER === 'chromium') this.#hideDuringNavigations(signal);
+  }
+
+  /**
+   * After Back, Chromium shows a cached page's last frame until the page draws again. It draws none
+   * after `pagehide`, so the answer has to leave the screen when the navigation begins.
+   */
+  #hideDuringNavigations(signal: AbortSignal): void {
+    let navigationCount = 0;
+    const showOverlay = () => void this.#overlay.style.removeProperty('visibility');
+    const hideOverlay = () => {
+      const navigationId = ++navigationCount;
+      this.#overlay.style.visibility = 'hidden';
+      void waitForTimeout(NAVIGATION_TIMEOUT_MS).then(() => {
+        if (navigationId === navigationCount) showOverlay();
+      });
+    };
+    window.addEventListener('beforeunload', hideOverlay, { capture: true, signal });
+    const { navigation } = window as { navigation?: EventTarget };
+    navigation?.addEventListener('navigateerror', showOverlay, { signal });
   }
 
   /**
@@ -251,6 +273,7 @@ class BadgeOverlay {
     this.#button.ariaExpanded = String(isOpen);
     if (!isOpen) {
       this.#button.focus();
+      this.controller.updateView();
       return;
     }
     if (this.#state.kind === 'idle') this.controller.retryLookup();

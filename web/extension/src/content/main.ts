@@ -1,7 +1,7 @@
 /** The content script. It starts with the page, and sends no message unless that is a shop. */
 import { normalizeCompanyHost } from '@finchpost/client';
 import { serveClockReadings } from '../external-clock.js';
-import { badgeCorner, getSiteHiddenSetting, lookupMode } from '../settings.js';
+import { badgeCorner, consentVersion, getSiteHiddenSetting, lookupMode } from '../settings.js';
 import { removeOrphanedHosts } from './badge-host.js';
 import { Badge } from './badge.js';
 import { waitForNonShoppingPage, waitForShoppingPage } from './shop-detection.js';
@@ -40,8 +40,8 @@ async function showBadgeOnShop(host: string): Promise<void> {
   }
 
   await waitForShoppingPage();
-  lookupMode.addChangeListener(() => void replaceBadge());
-  siteHidden.addChangeListener(() => void replaceBadge());
+  for (const setting of [lookupMode, consentVersion, siteHidden])
+    setting.addChangeListener(() => void replaceBadge());
   badgeCorner.addChangeListener((corner) => badge?.moveToCorner(corner));
   for (;;) {
     isShop = !isShop;

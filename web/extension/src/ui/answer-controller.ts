@@ -10,6 +10,7 @@ import {
 import {
   addNotificationListener,
   type AnswerNotification,
+  isExtensionConnected,
   type PageCursor,
   requestLookup,
   requestRevalidation,
@@ -59,6 +60,7 @@ export interface ControllerEnvironment {
   readonly requestLookup: typeof requestLookup;
   readonly requestRevalidation: typeof requestRevalidation;
   readonly addNotificationListener: typeof addNotificationListener;
+  readonly isExtensionConnected: typeof isExtensionConnected;
   readonly startInterval: typeof startInterval;
   readonly clock: DeviceClock;
   readonly document: EventTarget & { readonly hidden: boolean };
@@ -70,6 +72,13 @@ type Trigger = 'user' | 'timer';
 interface RequestStart {
   readonly sentAt: ClockReading;
   readonly interruptionCount: number;
+}
+
+interface PendingRequest extends RequestStart {
+  readonly trigger: Trigger;
+  readonly isScoreOnly: boolean;
+  /** Ends the worker's search. */
+  readonly controller: AbortController;
 }
 
 export function isAbsence({ score, reviews, counts = [], isScoreOnly }: SiteAnswer): boolean {
@@ -89,7 +98,7 @@ export class AnswerController {
   /** The cursors that lead to the current page; empty on the first page without a filter. */
   #pages: readonly PageCursor[] = [];
   /** The one request whose response counts. */
-  #pendingRequest: (RequestStart & { readonly trigger: Trigger }) | undefined;
+  #pendingRequest: PendingRequest | undefined;
   /** Counts the events after which the worker must confirm an answer that was requested earlier. */
   #interruptionCount = 0;
   /** `#interruptionCount` after the last such event that requires a comparison with the floor. */
@@ -108,6 +117,7 @@ export class AnswerController {
       requestLookup,
       requestRevalidation,
       addNotificationListener,
+      isExtensionConnected,
       startInterval,
       clock: readSystemClock,
       document,
@@ -150,6 +160,7 @@ export class AnswerController {
 
   stop(): void {
     this.#stopController.abort();
+    this.#cancelRequest();
   }
 
   showNextPage(): void {
@@ -187,10 +198,20 @@ export class AnswerController {
       this.#floorInterruptionCount = ++this.#interruptionCount;
     this.#lastUpdateMs = now.monotonicMs;
 
+    const isPaused = this.view.isPaused?.() ?? false;
+    const showsOnlyScore = this.view.showsOnlyScore?.() ?? false;
+    // A search that the view may not start may not continue either.
+    if (hidden || isPaused || (showsOnlyScore && !this.#pendingRequest?.isScoreOnly))
+      this.#cancelRequest();
+    if (!this.environment.isExtensionConnected()) {
+      // The view would not learn of a newer answer or key.
+      this.#current = undefined;
+      this.#failure = { kind: 'unavailable', cause: 'extension' };
+    }
     if (this.#current && !appliesToPath(this.#current.answer, this.view.readPath?.())) {
       // The page has moved to another seller without loading a new document.
       this.#pages = [];
-      this.#pendingRequest = undefined;
+      this.#cancelRequest();
       this.#discardAnswer();
     }
     const current = this.#current;
@@ -212,8 +233,7 @@ export class AnswerController {
 
     const isDue =
       (!this.#current || ageMs > REFRESH_AGE_MS) && now.monotonicMs >= this.#nextRequestMs;
-    const isPaused = this.view.isPaused?.() ?? false;
-    const lacksReviews = this.#current?.answer.isScoreOnly && !this.view.showsOnlyScore?.();
+    const lacksReviews = this.#current?.answer.isScoreOnly && !showsOnlyScore;
     if ((lacksReviews || (isDue && !isPaused)) && !this.#pendingRequest && !hidden) {
       void this.#requestPage(this.#pages, lacksReviews ? 'user' : 'timer');
     }
@@ -237,6 +257,11 @@ export class AnswerController {
 
   #isOverdue(now: ClockReading): boolean {
     return now.monotonicMs - (this.#pendingRequest?.sentAt.monotonicMs ?? Infinity) > OVERDUE_MS;
+  }
+
+  #cancelRequest(): void {
+    this.#pendingRequest?.controller.abort();
+    this.#pendingRequest = undefined;
   }
 
   /** Makes a new request due at once. */
@@ -281,20 +306,23 @@ export class AnswerController {
 
   async #requestPage(pages: readonly PageCursor[], trigger: Trigger): Promise<void> {
     const start = { sentAt: this.environment.clock(), interruptionCount: this.#interruptionCount };
-    const request = (this.#pendingRequest = { ...start, trigger });
+    const isScoreOnly = this.view.showsOnlyScore?.() ?? false;
+    const controller = new AbortController();
+    this.#cancelRequest();
+    const request = (this.#pendingRequest = { ...start, trigger, isScoreOnly, controller });
     const supersededRecords = trigger === 'timer' ? this.#supersededRecords : undefined;
     this.#supersededRecords = undefined;
     const response = await this.environment.requestLookup(
       this.host,
-      pages.at(-1),
+      isScoreOnly ? undefined : pages.at(-1),
       {
         viewId: this.#viewId,
         path: this.view.readPath?.(),
         badgeMode: this.view.badgeMode,
-        isScoreOnly: this.view.showsOnlyScore?.(),
+        isScoreOnly,
         supersededRecords,
       },
-      this.#stopController.signal,
+      controller.signal,
     );
     if (request !== this.#pendingRequest) return;
 
@@ -302,13 +330,13 @@ export class AnswerController {
       this.#failure = response;
       // A failed refresh leaves the previous answer on screen until it expires.
       if (trigger === 'user') this.#current = undefined;
-    } else if (pages.length > 0 && isAbsence(response)) {
+    } else if (response.followsCursor && isAbsence(response)) {
       // An empty later page does not prove that the company has no reviews.
       return this.#requestPage([], trigger);
     } else {
       this.#current = { ...start, answer: response };
-      // The worker drops a filter that it cannot apply.
-      this.#pages = pages.at(-1)?.filter && !response.filter ? [] : pages;
+      // The worker drops a filter that it cannot apply, and the cursor of another company.
+      this.#pages = isScoreOnly || response.followsCursor ? pages : [];
       this.#failure = undefined;
       this.#retryDelayMs = INITIAL_RETRY_MS;
     }

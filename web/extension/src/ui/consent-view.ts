@@ -1,4 +1,10 @@
-import { type LookupMode, lookupMode } from '../settings.js';
+import {
+  consentVersion,
+  hasValidChoice,
+  type LookupMode,
+  lookupMode,
+  storeChoice,
+} from '../settings.js';
 import { createButton, createElement } from './dom.js';
 import { getMessage, type MessageName } from './localization.js';
 
@@ -31,19 +37,21 @@ export function createConsentView(): HTMLElement {
   const buttons = Object.entries(CHOICES).map(([mode, { title, description }]) =>
     createButton(
       { class: 'choice', value: mode, 'aria-pressed': 'false' },
-      () => void lookupMode.writeValue(mode as LookupMode),
+      () => void storeChoice(mode as LookupMode),
       createElement('strong', {}, getMessage(title)),
       createElement('span', { class: 'muted' }, getMessage(description)),
     ),
   );
-  const showMode = async (mode: LookupMode) => {
-    if (!(await lookupMode.isStored())) return;
-    for (const button of buttons) button.ariaPressed = String(button.value === mode);
-    status.textContent = getMessage('consentSaved');
+  const showChoice = async () => {
+    const [mode, isValid] = await Promise.all([lookupMode.readValue(), hasValidChoice()]);
+    if (!isValid && mode === 'off') return;
+    for (const button of buttons) button.ariaPressed = String(isValid && button.value === mode);
+    status.textContent = getMessage(isValid ? 'consentSaved' : 'consentOutdated');
   };
   const translationNote = getMessage('translationNote');
-  lookupMode.addChangeListener((mode) => void showMode(mode));
-  void lookupMode.readValue().then(showMode);
+  for (const setting of [lookupMode, consentVersion])
+    setting.addChangeListener(() => void showChoice());
+  void showChoice();
   return createElement(
     'main',
     { class: 'content consent' },

@@ -27,6 +27,7 @@ const FAILURE_MESSAGE_NAMES: Record<SiteFailure['cause'], MessageName> = {
   clock: 'failureClock',
   storage: 'failureStorage',
   consent: 'failureConsent',
+  disclosure: 'failureDisclosure',
   permission: 'failurePermission',
   extension: 'failureExtension',
 };

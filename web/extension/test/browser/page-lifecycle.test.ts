@@ -88,6 +88,32 @@ describe('the badge', () => {
         assert.deepEqual(await badge.readTexts('.rating'), ['1.2']);
       });
 
+      if (target === 'chromium')
+        it('leaves the screen when a navigation begins, and returns if that is cancelled', async (context) => {
+          const silentServer = await startServer(() => undefined);
+          context.after(() => silentServer.close());
+          const badge = await session.openVerifiedShop('leaving', SHOP_PATH);
+          // The page's own listener runs after the badge's, and before the navigation blocks evaluations.
+          await badge.evaluate((root) => {
+            addEventListener('beforeunload', () => {
+              const isVisible = root
+                .querySelector('.badge')
+                ?.checkVisibility({ visibilityProperty: true });
+              document.title = `visible: ${String(isVisible)}`;
+              window.setTimeout(() => stop());
+            });
+          });
+          await badge.page.evaluate(`location.assign('http://localhost:${silentServer.port}/')`);
+          await waitForExpression(badge.page, `document.title.startsWith('visible')`);
+          assert.equal(await badge.page.title(), 'visible: false');
+          await waitUntil(() =>
+            badge.evaluate((root) =>
+              root.querySelector('.badge')?.checkVisibility({ visibilityProperty: true }),
+            ),
+          );
+          await badge.page.close();
+        });
+
       it('shows no older version after a switch to an earlier tab', async () => {
         await setRating('tabs', 4.5);
         const badge = await session.openVerifiedShop('tabs', SHOP_PATH);
@@ -387,6 +413,15 @@ describe('the badge', () => {
 
     await browser.uninstallExtension(extensionId);
     await waitUntil(async () => (await page.screenshot({ encoding: 'base64' })) === expectedImage);
+  });
+
+  it('in chromium withdraws its answer after an update', async (context) => {
+    const session = await ExtensionSession.start('chromium', cluster.config);
+    context.after(() => session.close());
+    const badge = await session.openVerifiedShop('alpine-outfitters');
+    const consentPage = await session.waitForConsentPage();
+    await consentPage.evaluate('setTimeout(() => chrome.runtime.reload())');
+    await badge.waitForText('.badge', /Cannot verify right now$/);
   });
 
   it('in chromium names the extension as the cause after an update', async (context) => {

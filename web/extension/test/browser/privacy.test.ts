@@ -129,6 +129,30 @@ describe('the extension', () => {
       await setTimeout(QUIET_PERIOD_MS);
       assert.equal(proxy.requests.length, requestCount);
     });
+
+    it(`in ${target} sends no seller's id or filter under a choice that release 0.6.0 stored`, async (context) => {
+      const proxy = new MirrorProxy(mirrorUrl);
+      const session = await ExtensionSession.start(target, cluster.config, {
+        proxies: [proxy],
+        lookupMode: null,
+      });
+      context.after(() => session.close());
+      const consentPage = await session.waitForConsentPage();
+      await consentPage.evaluate(`chrome.storage.local.set({ 'lookup-mode': 'automatic' })`);
+      const shop = await session.openVerifiedShop('alpine-outfitters');
+      await shop.clickElement('.badge');
+      await shop.clickElement('[data-control=rating-5]');
+      await shop.waitForText('.content', /needs your agreement/);
+      const seller = await session.openShop('grand-bazaar', '/stores/Mega-Deals');
+      await seller.openPanel();
+      await seller.waitForText('.content', /needs your agreement/);
+      assert.equal(proxy.countLookups('grand-bazaar.localhost~mega-deals'), 0);
+      assert.equal(await consentPage.$('.choice[aria-pressed="true"]'), null);
+
+      await session.chooseLookupMode('automatic');
+      const agreed = await session.openVerifiedShop('grand-bazaar', '/stores/Mega-Deals');
+      await agreed.waitForText('.badge', /Seller: mega-deals, 1\.5/);
+    });
   }
 
   it('starts its worker at a navigation only for automatic lookups', async (context) => {
