@@ -114,6 +114,53 @@ describe('the badge', () => {
           await badge.page.close();
         });
 
+      if (target === 'chromium')
+        for (const [event, leaveAndReturn] of [
+          [
+            'its tab is hidden',
+            async (page: Page) => {
+              const otherPage = await session.openPage(getTextUrl());
+              await waitForExpression(page, 'document.hidden');
+              await otherPage.close();
+            },
+          ],
+          [
+            'Back leads to a cached page',
+            async (page: Page) => {
+              await restoreCachedPage(page);
+              await page.evaluate('setTimeout(() => history.forward())');
+              await waitForExpression(page, `'hadAnswerInLastFrame' in window`);
+            },
+          ],
+        ] as const)
+          it(
+            `has left the screen before ${event}`,
+            { todo: 'Chromium draws no further frame, and shows the last one on return' },
+            async (context) => {
+              const page = await session.openPage(getTextUrl());
+              context.after(() => page.close());
+              await followLink(page, session.getShopUrl('last-frame', SHOP_PATH));
+              const badge = await BadgeDriver.attach(page);
+              await badge.waitUntilVerified();
+              await badge.evaluate((root) => {
+                let hasAnswer = true;
+                const element = root.querySelector('.badge');
+                window.setInterval(() =>
+                  requestAnimationFrame(() => {
+                    hasAnswer = !!element?.checkVisibility({ visibilityProperty: true });
+                  }),
+                );
+                document.addEventListener(
+                  'visibilitychange',
+                  () => Object.assign(window, { hadAnswerInLastFrame: hasAnswer }),
+                  { once: true },
+                );
+              });
+              await leaveAndReturn(page);
+              assert.equal(await page.evaluate('hadAnswerInLastFrame'), false);
+            },
+          );
+
       it('shows no older version after a switch to an earlier tab', async () => {
         await setRating('tabs', 4.5);
         const badge = await session.openVerifiedShop('tabs', SHOP_PATH);
