@@ -2,7 +2,7 @@
 import { ByteReader, concatBytes, decodeUtf8, utf8ToBytes } from './protocol/bytes.js';
 import type { RangeResult } from './protocol/proof-verifier.js';
 import type { Range } from './protocol/query.js';
-import { MAX_RATING } from './value-forms.js';
+import { MAX_RATING, toRating } from './value-forms.js';
 
 /** A company needs no index unless its reviews fill a range with this limit. */
 export const SCAN_LIMIT = 20;
@@ -13,6 +13,10 @@ const ENTRY_START = Uint8Array.of(0x72, 0xff, 0x69);
 const ENTRY_PREFIX_LENGTH = 6;
 const NO_LANGUAGE = '\0\0';
 const LANGUAGE_TAG_PATTERN = /^[A-Za-z]{2}([-_][A-Za-z0-9_-]*)?$/;
+/** The two-letter codes that ISO 639 has replaced. Android and old Java releases still produce some. */
+const CODES_BY_DEPRECATED_CODE = new Map(
+  Object.entries({ in: 'id', iw: 'he', ji: 'yi', jw: 'jv', mo: 'ro' }),
+);
 
 /** Selects reviews. An absent member matches every review. */
 export interface ReviewFilter {
@@ -71,8 +75,11 @@ export function countReviews(counts: ReviewCounts, filter: ReviewFilter = {}): n
 export function parseFacets(value: string): ReviewFacets {
   try {
     const { rating, language } = JSON.parse(value) as Record<string, unknown>;
-    const isRating = typeof rating === 'number' && rating >= 0 && rating <= MAX_RATING;
-    return createFacets(isRating ? Math.max(1, Math.round(rating)) : 0, parseLanguage(language));
+    const stars = toRating(rating);
+    return createFacets(
+      stars === undefined ? 0 : Math.max(1, Math.round(stars)),
+      parseLanguage(language),
+    );
   } catch {
     return {};
   }
@@ -100,11 +107,14 @@ export function decodeSummary(result: RangeResult | undefined): IndexSummary | u
   if (!value) return undefined;
   const reader = new ByteReader(value);
   reader.expectFormat();
-  const isComplete = reader.readBytes(reader.readUint8()).length === 0;
+  let isComplete = reader.readBytes(reader.readUint8()).length === 0;
   const counts = [];
   while (!reader.isAtEnd) {
-    const facets = createFacets(reader.readUint8(), parseLanguage(decodeUtf8(reader.readBytes(2))));
-    counts.push({ ...facets, count: reader.readVarint() });
+    const rating = reader.readUint8();
+    const code = decodeUtf8(reader.readBytes(2));
+    // No filter selects a deprecated code, so its reviews are unreachable until the origin reindexes them.
+    if (CODES_BY_DEPRECATED_CODE.has(code)) isComplete = false;
+    counts.push({ ...createFacets(rating, parseLanguage(code)), count: reader.readVarint() });
   }
   return { counts, isComplete };
 }
@@ -134,7 +144,7 @@ function createFacets(rating: number, language: string | undefined): ReviewFacet
 }
 
 function parseLanguage(tag: unknown): string | undefined {
-  return typeof tag === 'string' && LANGUAGE_TAG_PATTERN.test(tag)
-    ? tag.slice(0, 2).toLowerCase()
-    : undefined;
+  if (typeof tag !== 'string' || !LANGUAGE_TAG_PATTERN.test(tag)) return undefined;
+  const code = tag.slice(0, 2).toLowerCase();
+  return CODES_BY_DEPRECATED_CODE.get(code) ?? code;
 }

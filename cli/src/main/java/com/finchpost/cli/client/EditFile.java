@@ -24,6 +24,7 @@ import com.finchpost.protocol.company.CompanyId;
 import com.finchpost.protocol.company.CompanyKeys;
 import com.finchpost.protocol.company.CompanyRecord;
 import com.finchpost.protocol.config.AdminConfig;
+import com.finchpost.protocol.redirect.Redirect;
 import com.finchpost.protocol.tree.RecordKey;
 import com.finchpost.protocol.write.Operation;
 import com.finchpost.protocol.write.Precondition;
@@ -73,6 +74,7 @@ final class EditFile implements Closeable {
     private long reviewPutCount;
     private boolean hasPutAfterDelete;
     private boolean hasConvertedTextPut;
+    private boolean hasRedirectPut;
 
     /** @param otherForm what a run with the opposite {@code --allow-missing} sends for this line, if that differs */
     record Edit(
@@ -129,6 +131,11 @@ final class EditFile implements Closeable {
         } finally {
             // Invalid lines are listed even if the origin cannot be asked.
             errors.throwIfAny();
+        }
+        if (hasRedirectPut) {
+            try (RecordClient client = new RecordClient(config)) {
+                client.requireRedirectChecks();
+            }
         }
         if (hasConvertedTextPut) {
             try (RecordClient client = new RecordClient(config)) {
@@ -300,6 +307,7 @@ final class EditFile implements Closeable {
             rules.checkPut(company, given.key());
             rules.checkValue(given.key(), requireNonNull(given.value()));
             hasPutAfterDelete |= isReviewPut(given) && (deleteCount > 0 || !deletedCompanies.isEmpty());
+            hasRedirectPut |= given.key().equals(Redirect.KEY) && Redirect.hasKeyword(requireNonNull(given.value()));
             hasConvertedTextPut |= AscendingIds.isConvertedText(rules.convertKey(given.key()));
             reviewPutCount += isReviewPut(given) ? 1 : 0;
             hasAlias |= !ImportRecord.deriveAlias(given.company(), company).isEmpty();

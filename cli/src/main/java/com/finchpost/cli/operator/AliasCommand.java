@@ -75,7 +75,15 @@ public final class AliasCommand extends EditCommand {
             client.listAliases(name == null ? null : CompanyId.parse(name)).stream()
                     .sorted(Comparator.comparing(RecordApi.AliasEntry::target)
                             .thenComparing(RecordApi.AliasEntry::alias))
-                    .forEach(entry -> getOutput().println(entry.alias() + " " + entry.target()));
+                    .forEach(this::printAlias);
+        }
+    }
+
+    private void printAlias(RecordApi.AliasEntry entry) {
+        getOutput().println(entry.alias() + " " + entry.target());
+        if (entry.hiddenSeller() != null) {
+            printNotice("no page shows %s; move the records of each seller of %s to the same id under %s"
+                    .formatted(entry.hiddenSeller(), entry.alias(), entry.target()));
         }
     }
 

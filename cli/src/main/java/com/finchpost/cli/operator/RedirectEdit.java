@@ -2,6 +2,7 @@ package com.finchpost.cli.operator;
 
 import com.finchpost.cli.terminal.ReasonOption;
 import com.finchpost.origin.admin.RecordClient;
+import com.finchpost.origin.log.LogFormat;
 import com.finchpost.protocol.company.CompanyId;
 import com.finchpost.protocol.redirect.Redirect;
 import com.finchpost.protocol.write.Operation;
@@ -18,6 +19,28 @@ record RedirectEdit(CompanyId company, @Nullable String storedValue) {
         CompanyId company = InputRules.DEFAULT.parseCompany(input);
         InputRules.DEFAULT.checkPut(company, Redirect.KEY);
         return new RedirectEdit(company, client.fetchRedirect(company));
+    }
+
+    /**
+     * Returns the transaction that deletes {@code company}, but keeps its seller rules. Throws {@link
+     * IllegalArgumentException} for an alias, whose deletion would leave the reviews that it shows.
+     */
+    static Transaction createCompanyTakedown(RecordClient client, CompanyId company)
+            throws IOException, InterruptedException {
+        Operation deletion = Operation.ofDeleteCompany(company.toString());
+        String value = client.fetchLogFormat() >= LogFormat.ALIASES ? client.fetchRedirect(company) : null;
+        return switch (Redirect.decode(value)) {
+            case null -> Transaction.of(deletion);
+            case Redirect.Alias(String target) ->
+                throw new IllegalArgumentException(
+                        "%s is an alias of %s; take that company down, or use 'finchpost alias remove'; nothing was changed"
+                                .formatted(company, target));
+            case Redirect.Marketplace rules ->
+                new Transaction(
+                        null,
+                        List.of(new Precondition(deletion.company(), Redirect.KEY, null, value)),
+                        List.of(deletion, Operation.ofPut(deletion.company(), Redirect.KEY, rules.encode())));
+        };
     }
 
     @Nullable

@@ -99,12 +99,20 @@ public final class ReviewCommand extends EditCommand {
             throws IOException, InterruptedException {
         CompanyId company = allowPath ? CompanyId.parse(input) : InputRules.DEFAULT.parseCompany(input);
         RecordApi.CompanySummary current = admin.fetchCompany(company);
-        String records = "every record of %s (%d reviews, %s)"
-                .formatted(company, current.reviewCount(), current.score() == null ? "no score" : "the score");
+        Transaction transaction;
+        try (RecordClient client = admin.openRecordClient()) {
+            transaction = RedirectEdit.createCompanyTakedown(client, company);
+        }
+        String records = "every record of %s (%d reviews, %s)%s"
+                .formatted(
+                        company,
+                        current.reviewCount(),
+                        current.score() == null ? "no score" : "the score",
+                        transaction.operations().size() > 1 ? " except its seller rules" : "");
         takedown.confirmTakedown(current.recordCount(), records);
         commitTransaction(
                 admin,
-                reason.addReason(Transaction.of(Operation.ofDeleteCompany(input))),
+                reason.addReason(transaction),
                 "Removed " + records,
                 EnumSet.allOf(Guard.class),
                 "look the company up before you repeat it");

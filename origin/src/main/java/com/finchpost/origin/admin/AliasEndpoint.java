@@ -3,6 +3,7 @@ package com.finchpost.origin.admin;
 import com.finchpost.origin.apply.ReplicatedState;
 import com.finchpost.origin.control.Credential;
 import com.finchpost.origin.control.JsonBodies;
+import com.finchpost.origin.index.AliasGuard;
 import com.finchpost.origin.index.AliasIndex;
 import com.finchpost.origin.log.LogFormat;
 import com.finchpost.protocol.codec.Bytes;
@@ -53,6 +54,7 @@ final class AliasEndpoint {
         state.authenticateAfterBarrier(request, Credential.Role.MODERATOR);
         Hash company = parseCompany(request.getParameter("company"));
         Hash after = parseCompany(request.getParameter("after"));
+        boolean listsSellers = request.getLongParameter(RecordApi.SELLERS_PARAMETER, 0) != 0;
         List<RecordApi.AliasEntry> aliases = new ArrayList<>();
         try (StoreSnapshot snapshot = state.openCurrentSnapshot()) {
             AliasIndex.visitAliases(snapshot, (alias, target) -> {
@@ -62,12 +64,20 @@ final class AliasEndpoint {
                     Bytes value = snapshot.getValue(TreeId.DATA, Redirect.createKey(alias));
                     if (value != null && Redirect.decode(value.toUtf8()) instanceof Redirect.Alias(String name)) {
                         aliases.add(new RecordApi.AliasEntry(
-                                CompanyNames.findCompany(snapshot, alias).toString(), name));
+                                CompanyNames.findCompany(snapshot, alias).toString(),
+                                name,
+                                listsSellers ? findSellerName(snapshot, alias) : null));
                     }
                 }
             });
         }
         return JsonBodies.createResponse(new RecordApi.AliasList(aliases));
+    }
+
+    private static @Nullable String findSellerName(StoreSnapshot snapshot, Hash host) {
+        return AliasGuard.findStoredSeller(snapshot, host)
+                .map(seller -> CompanyNames.findCompany(snapshot, seller).toString())
+                .orElse(null);
     }
 
     private static @Nullable Hash parseCompany(@Nullable String parameter) {

@@ -24,6 +24,9 @@ public final class RecordApi {
     /** Also lists median reviews without an integer id, which the {@code write} of release 0.6.0 would report as conflicts. */
     static final String ANY_ID_PARAMETER = "any_id";
 
+    /** Adds {@link AliasEntry#hiddenSeller}, which earlier commands would reject as an unknown member. */
+    static final String SELLERS_PARAMETER = "sellers";
+
     static final String LOG_FORMAT_PATH = "/v1/admin/log-format";
     static final String AUDIT_PATH = "/v1/admin/audit";
     static final String EXPORTS_PATH = "/v1/admin/exports";
@@ -52,8 +55,9 @@ public final class RecordApi {
     /** {@code value} is null if the company has no redirect record. */
     record RedirectRecord(@Nullable String value) {}
 
-    /** {@code alias} is a partition hash if the origin knows no name. */
-    public record AliasEntry(String alias, String target) {}
+    /** {@code alias} is a partition hash if the origin knows no name. {@code hiddenSeller} is one of its sellers that has records. */
+    public record AliasEntry(
+            String alias, String target, @Nullable String hiddenSeller) {}
 
     /** Ordered by the alias's partition hash. Further aliases can follow only {@link #MAX_BATCH_SIZE} entries. */
     record AliasList(List<AliasEntry> aliases) {}

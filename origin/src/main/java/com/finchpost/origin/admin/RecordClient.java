@@ -55,7 +55,7 @@ public final class RecordClient implements AutoCloseable {
         List<RecordApi.AliasEntry> aliases = new ArrayList<>();
         List<RecordApi.AliasEntry> page;
         do {
-            StringJoiner query = new StringJoiner("&", "?", "").setEmptyValue("");
+            StringJoiner query = new StringJoiner("&", "?", "").add(RecordApi.SELLERS_PARAMETER + "=1");
             if (company != null) {
                 query.add("company=" + company.formatHash());
             }
@@ -74,14 +74,26 @@ public final class RecordClient implements AutoCloseable {
                 .logFormat();
     }
 
+    /** Call before a put of an alias or of seller rules. Throws if a node of release 0.6.0 could store it unchecked. */
+    public void requireRedirectChecks() throws IOException, InterruptedException {
+        requireLogFormat(LogFormat.ALIASES, "aliases and seller rules", "hide reviews");
+    }
+
     /** Call before a put of a converted text id. Throws if the origin would accept it after a takedown of the text id. */
     public void requireTextIdForms() throws IOException, InterruptedException {
+        requireLogFormat(LogFormat.TEXT_ID_FORMS, "converted text ids", "undo a takedown");
+    }
+
+    private void requireLogFormat(int requiredFormat, String subject, String risk)
+            throws IOException, InterruptedException {
         int format = fetchLogFormat();
         checkState(
-                format >= LogFormat.TEXT_ID_FORMS,
-                "converted text ids need log format %s, or they could undo a takedown, but it is %s"
+                format >= requiredFormat,
+                "%s need log format %s, or they could %s, but it is %s"
                         + " until every origin node is upgraded and running; nothing was changed",
-                LogFormat.TEXT_ID_FORMS,
+                subject,
+                requiredFormat,
+                risk,
                 format);
     }
 

@@ -4,6 +4,7 @@ import com.finchpost.consensus.LogPosition;
 import com.finchpost.origin.control.ControlCommand;
 import com.finchpost.origin.control.ControlState;
 import com.finchpost.origin.control.OnlineKeySource;
+import com.finchpost.origin.index.AliasGuard;
 import com.finchpost.origin.index.AliasIndex;
 import com.finchpost.origin.index.CompanyRecords;
 import com.finchpost.origin.index.IndexBackfill;
@@ -47,6 +48,7 @@ import com.finchpost.protocol.version.VersionManifest;
 import com.finchpost.protocol.version.VersionSummary;
 import com.finchpost.protocol.write.Guard;
 import com.finchpost.store.PurgeRequest;
+import com.finchpost.store.SellerIndex;
 import com.finchpost.store.StoreSnapshot;
 import com.finchpost.store.TopTree;
 import com.finchpost.store.WriteTransaction;
@@ -101,6 +103,7 @@ final class VersionBuilder {
     private final ReviewChanges reviewChanges = new ReviewChanges();
     private final IndexBackfill indexBackfill;
     private final AliasIndex aliasIndex;
+    private final AliasGuard aliasGuard;
 
     private TreeLayout layout;
     private TopTree sealedTopTree;
@@ -125,8 +128,12 @@ final class VersionBuilder {
         signer = OnlineSigner.of(control, keySource);
         head = StateHead.read(committer.getTransaction());
         logFormat = LogFormat.read(committer.getTransaction());
-        indexBackfill = new IndexBackfill(committer.getTransaction());
         aliasIndex = new AliasIndex(committer.getTransaction());
+        aliasGuard = new AliasGuard(aliasIndex, committer::getTransaction, this::readCurrentRecords);
+        indexBackfill = new IndexBackfill(committer.getTransaction(), aliasIndex);
+        if (logFormat >= LogFormat.ALIAS_SELLERS) {
+            SellerIndex.completeIndex(committer.getTransaction());
+        }
         takedownGuard = new TakedownGuard(
                 committer::getTransaction,
                 this::readCurrentRecords,
@@ -164,6 +171,10 @@ final class VersionBuilder {
         if (IntStream.of(LogFormat.EDIT_VERSIONS, LogFormat.TAKEDOWN_RECORDS)
                 .anyMatch(step -> logFormat < step && format >= step)) {
             UnrecordedEdits.recordLastVersion(committer.getTransaction(), head.version() + 1);
+        }
+        if (logFormat < LogFormat.ALIAS_SELLERS && format >= LogFormat.ALIAS_SELLERS) {
+            SellerIndex.completeIndex(committer.getTransaction());
+            indexBackfill.restart();
         }
         logFormat = Math.max(logFormat, format);
     }
@@ -306,11 +317,13 @@ final class VersionBuilder {
     private void deriveIndexes() {
         try (StoreSnapshot previous = store.records().openSnapshot()) {
             reviewChanges
-                    .deriveMutations(previous, readCurrentRecords(), indexBackfill)
+                    .deriveMutations(previous, readCurrentRecords(), indexBackfill, logFormat)
                     .forEach(this::addMutation);
-        }
-        if (!indexBackfill.isComplete()) {
-            indexBackfill.deriveMutations(readCurrentRecords()).forEach(this::addMutation);
+            if (!indexBackfill.isComplete()) {
+                indexBackfill
+                        .deriveMutations(previous, readCurrentRecords(), logFormat)
+                        .forEach(this::addMutation);
+            }
         }
     }
 
@@ -370,7 +383,7 @@ final class VersionBuilder {
         }
         Outcome refusal = logFormat >= LogFormat.GUARDS ? guards.findViolation() : null;
         if (refusal == null && logFormat >= LogFormat.ALIASES) {
-            refusal = aliasIndex.findViolation(candidate.mutations(), this::readCurrentRecords);
+            refusal = aliasGuard.checkTransaction(candidate, logFormat);
         }
         return refusal;
     }

@@ -45,11 +45,12 @@ public final class ReviewChanges {
      * @param previous the last sealed version
      * @param current that version with every recorded mutation applied
      */
-    public List<Mutation> deriveMutations(StoreReader previous, StoreReader current, IndexBackfill backfill) {
+    public List<Mutation> deriveMutations(
+            StoreReader previous, StoreReader current, IndexBackfill backfill, int logFormat) {
         List<CompanyChanges> companies = List.copyOf(changesByCompany.values());
         changesByCompany.clear();
         ParallelTasks.processItems(
-                companies, MIN_PARALLEL_COMPANIES, company -> company.updateIndex(previous, current));
+                companies, MIN_PARALLEL_COMPANIES, company -> company.updateIndex(previous, current, logFormat));
         List<CompanyChanges> grown = new ArrayList<>();
         for (CompanyChanges company : companies) {
             if (company.needsNewIndex && grown.size() < MAX_NEW_INDEXES) {
@@ -58,7 +59,7 @@ public final class ReviewChanges {
                 backfill.scheduleCompany(company.hash);
             }
         }
-        ParallelTasks.processItems(grown, MIN_PARALLEL_COMPANIES, company -> company.createIndex(current));
+        ParallelTasks.processItems(grown, MIN_PARALLEL_COMPANIES, company -> company.createIndex(current, logFormat));
         return companies.stream().flatMap(company -> company.mutations.stream()).toList();
     }
 
@@ -83,7 +84,7 @@ public final class ReviewChanges {
             this.hash = hash;
         }
 
-        void updateIndex(StoreReader previous, StoreReader current) {
+        void updateIndex(StoreReader previous, StoreReader current, int logFormat) {
             CompanyRecords records = new CompanyRecords(current, hash);
             IndexSummary summary = records.findSummary();
             if (summary == null) {
@@ -93,7 +94,7 @@ public final class ReviewChanges {
                 return;
             }
             CompanyRecords previousRecords = new CompanyRecords(previous, hash);
-            IndexUpdate update = new IndexUpdate(records, summary);
+            IndexUpdate update = new IndexUpdate(records, summary, logFormat);
             for (RecordKey key : reviewKeys) {
                 if (summary.coversReview(key.sortKey())) {
                     update.replaceReview(key, previousRecords.findValue(key), records.findValue(key));
@@ -102,9 +103,9 @@ public final class ReviewChanges {
             mutations = update.finishMutations();
         }
 
-        void createIndex(StoreReader current) {
-            IndexUpdate update = new IndexUpdate(new CompanyRecords(current, hash), null);
-            var _ = update.extendIndex(Long.MAX_VALUE);
+        void createIndex(StoreReader current, int logFormat) {
+            IndexUpdate update = new IndexUpdate(new CompanyRecords(current, hash), null, logFormat);
+            var _ = update.extendIndex(/* reindexKey= */ null, Long.MAX_VALUE);
             mutations = update.finishMutations();
         }
     }

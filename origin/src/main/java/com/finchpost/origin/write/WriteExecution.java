@@ -9,6 +9,7 @@ import com.finchpost.origin.log.Annotation;
 import com.finchpost.origin.log.EncodedTransaction;
 import com.finchpost.origin.outcome.Outcome;
 import com.finchpost.protocol.company.CompanyKeys;
+import com.finchpost.protocol.company.SellerName;
 import com.finchpost.protocol.index.ReviewFacets;
 import com.finchpost.protocol.write.Guard;
 import com.finchpost.protocol.write.Operation;
@@ -77,9 +78,17 @@ final class WriteExecution {
         proposalTimeout = WriteRequest.computeProposalTimeout(EncodedTransaction.sumEncodedBytes(validTransactions));
     }
 
-    /** Keeps a warning about the first review of {@code transaction} that a filter will miss. */
+    /** Keeps a warning about the first review of {@code transaction} that a filter will miss, or the first seller that a page may. */
     private void checkIndexable(Transaction transaction, int transactionIndex) {
         for (Operation operation : transaction.operations()) {
+            String literalName =
+                    operation.op() == Operation.Kind.PUT ? SellerName.findLiteralName(operation.company()) : null;
+            if (literalName != null) {
+                indexWarnings.putIfAbsent(
+                        transactionIndex,
+                        "%s is the seller whose long id has that digest; one whose URL has those digits is %s"
+                                .formatted(operation.company(), literalName));
+            }
             if (operation.op() == Operation.Kind.PUT
                     && requireNonNull(operation.key()).startsWith(CompanyKeys.REVIEW_PREFIX)) {
                 var _ = ReviewFacets.parse(
@@ -208,7 +217,7 @@ final class WriteExecution {
             case ALIAS_WITH_RECORDS ->
                 WriteResult.ofRefused(
                         id,
-                        "operations[%d] would leave an alias with records that no lookup shows; they belong to the alias's target"
+                        "operations[%d] would leave an alias, or a seller of an alias, with records that no page shows; they belong to the alias's target"
                                 .formatted(outcome.detail()));
             case PUBLISHED_ELSEWHERE ->
                 WriteResult.ofRefused(

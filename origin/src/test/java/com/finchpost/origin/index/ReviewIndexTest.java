@@ -61,8 +61,10 @@ import java.util.Objects;
 import java.util.Random;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Tag;
@@ -91,7 +93,13 @@ class ReviewIndexTest {
     @TempDir
     private Path directory;
 
-    private record Review(ReviewFacets facets, String value) {}
+    /** Whether new reviews may have a quoted or wrapped rating, and a deprecated language code. */
+    private boolean hasExportedForms;
+
+    private Function<Review, List<ReviewFacets>> allowedFacets = review -> List.of(review.facets());
+
+    /** {@code literalFacets} are those of log format 5. */
+    private record Review(ReviewFacets facets, ReviewFacets literalFacets, String value) {}
 
     private enum IndexState {
         ABSENT,
@@ -154,6 +162,43 @@ class ReviewIndexTest {
         companies.forEach(company -> checkCompany(company, /* allowsPending= */ false));
     }
 
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3})
+    void reindexOfFormat5UnderEditsRestartsAndARestoreEndsWithTheRecomputation(long seed) throws Exception {
+        random.setSeed(seed);
+        hasExportedForms = true;
+        allowedFacets = review -> List.of(review.literalFacets());
+        createNetwork(LogFormat.GUARDS);
+        List<String> companies = listCompanies(3);
+        for (int index = 0; index < 1500; index++) {
+            putReview(companies.get(random.nextInt(1 + random.nextInt(3))), drawKey(3000), 30_000);
+        }
+        sealVersion();
+        applyEntry(new LogEntry.FormatUpgrade(LogFormat.REVIEW_INDEXES));
+        // With the first seed, the next upgrade finds a partial index.
+        for (int version = 0; version < (seed == 1 ? 2 : 8); version++) {
+            editRandomly(companies, 3000, 20);
+            sealVersion();
+            companies.forEach(company -> checkCompany(company, /* allowsPending= */ true));
+        }
+
+        applyEntry(new LogEntry.FormatUpgrade(LogFormat.CANONICAL_FACETS));
+        allowedFacets = review -> List.of(review.facets(), review.literalFacets());
+        for (int version = 0; version == 0 || getMachine().getBackfillProgress() < 1; version++) {
+            assertThat(version).isLessThan(20);
+            editRandomly(companies, 3000, 20);
+            sealVersion();
+            companies.forEach(company -> checkCompany(company, /* allowsPending= */ seed == 1));
+            if (version == 2 && seed == 3) {
+                restoreWithCompletedCursor();
+            } else {
+                restartMachine();
+            }
+        }
+        allowedFacets = review -> List.of(review.facets());
+        companies.forEach(company -> checkCompany(company, /* allowsPending= */ false));
+    }
+
     @Test
     void companiesBeyondTheLimitOfNewIndexesInOneVersionAreBackfilled() throws Exception {
         List<String> companies = listCompanies(2010);
@@ -206,15 +251,12 @@ class ReviewIndexTest {
         Set<String> expectedEntries = new HashSet<>();
         Multiset<ReviewFacets> expectedCounts = HashMultiset.create();
         (backfillKey == null ? reviews : reviews.headMap(backfillKey.toUtf8())).forEach((key, review) -> {
-            expectedCounts.add(review.facets());
-            char rating =
-                    (char) (int) Objects.requireNonNullElse(review.facets().rating(), 0);
-            String language = Objects.requireNonNullElse(review.facets().language(), "\0\0");
-            for (String facets : List.of(rating + "\0\0", "\0" + language, rating + language)) {
-                if (!facets.equals("\0\0\0")) {
-                    expectedEntries.add("r\u00ffi" + facets + key.substring("review/".length()));
-                }
-            }
+            ReviewFacets facets = allowedFacets.apply(review).stream()
+                    .filter(allowed -> derived.keySet().containsAll(listEntries(allowed, key)))
+                    .findFirst()
+                    .orElseThrow(() -> new AssertionError(key + " of " + company + " lacks an entry"));
+            expectedCounts.add(facets);
+            expectedEntries.addAll(listEntries(facets, key));
         });
         assertThat(reviews).isNotEmpty();
         assertThat(derived.keySet()).isEqualTo(expectedEntries);
@@ -223,6 +265,15 @@ class ReviewIndexTest {
                 .isTrue();
         assertThat(allowsPending || backfillKey == null).isTrue();
         return backfillKey == null ? IndexState.COMPLETE : IndexState.PARTIAL;
+    }
+
+    private static List<String> listEntries(ReviewFacets review, String key) {
+        char rating = (char) (int) Objects.requireNonNullElse(review.rating(), 0);
+        String language = Objects.requireNonNullElse(review.language(), "\0\0");
+        return Stream.of(rating + "\0\0", "\0" + language, rating + language)
+                .filter(facets -> !facets.equals("\0\0\0"))
+                .map(facets -> "r\u00ffi" + facets + key.substring("review/".length()))
+                .toList();
     }
 
     private void editRandomly(List<String> companies, int keyCount, int editCount) {
@@ -263,12 +314,16 @@ class ReviewIndexTest {
         Integer rating = random.nextInt(6) == 0 ? null : Integer.valueOf(random.nextInt(1, 6));
         String language =
                 random.nextInt(4) == 0 ? null : List.of("de", "en", "ar").get(random.nextInt(3));
+        boolean isQuoted = hasExportedForms && random.nextInt(3) == 0;
+        boolean isDeprecated = hasExportedForms && random.nextInt(3) == 0;
+        ReviewFacets facets = new ReviewFacets(rating, isDeprecated ? "he" : language);
+        language = isDeprecated ? "iw" : language;
         String value = "{\"rating\": %s, \"language\": %s, \"text\": \"t%s\"}"
                 .formatted(
-                        rating,
+                        isQuoted ? "{\"N\": \"" + rating + "\"}" : rating,
                         language == null ? "\"unknown\"" : '"' + language + '"',
                         "t".repeat(random.nextInt(maxTextLength)));
-        getReviews(company).put(key, new Review(new ReviewFacets(rating, language), value));
+        getReviews(company).put(key, new Review(facets, new ReviewFacets(isQuoted ? null : rating, language), value));
         pendingOperations.add(Operation.ofPut(company, key, value));
     }
 

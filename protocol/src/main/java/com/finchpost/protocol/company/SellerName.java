@@ -72,10 +72,11 @@ public final class SellerName {
                 : encodeName(marketplace, decodedId);
     }
 
-    /** Returns the name of the seller whose URL has the digest in {@code company} as its id, or null if that has none. */
-    public static @Nullable String findLiteralName(String company) {
-        String id = company.substring(company.indexOf(SEPARATOR) + 1);
-        return isSeller(company) && DIGEST.matcher(id).matches() ? createName(extractHost(company), id) : null;
+    /** Returns the name of the seller whose URL has the digest in {@code input} as its id, or null if that has none. */
+    public static @Nullable String findLiteralName(String input) {
+        String id = input.substring(input.indexOf(SEPARATOR) + 1);
+        String company = DIGEST.matcher(Ascii.toLowerCase(id)).matches() ? normalize(input) : null;
+        return company == null ? null : createName(extractHost(company), Ascii.toLowerCase(id));
     }
 
     /** An id that is too long is replaced by its digest. A digest is kept, so a normalised name is a fixed point. */

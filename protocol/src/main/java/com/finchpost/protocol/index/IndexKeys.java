@@ -53,7 +53,7 @@ public final class IndexKeys {
     }
 
     /** Returns the sort key of a review's entry in the index of {@code filter}. The entries have their reviews' order. */
-    public static Bytes createEntryKey(ReviewFilter filter, Bytes reviewKey) {
+    public static Bytes createEntryKey(ReviewFacets filter, Bytes reviewKey) {
         ByteWriter writer = new ByteWriter(reviewKey.length()).writeBytes(ENTRY_START.array());
         writeFacets(writer, filter.rating(), filter.language());
         return appendSuffix(writer, reviewKey, REVIEW_START.length());
@@ -66,10 +66,11 @@ public final class IndexKeys {
 
     /** Returns the entries of {@code filter} for a range of reviews. */
     public static KeyRange createEntryRange(ReviewFilter filter, KeyRange reviews) {
+        ReviewFacets facets = new ReviewFacets(filter.rating(), filter.language());
         return new KeyRange(
                 reviews.partitionHash(),
-                createEntryKey(filter, reviews.low()),
-                createEntryKey(filter, reviews.high()),
+                createEntryKey(facets, reviews.low()),
+                createEntryKey(facets, reviews.high()),
                 reviews.limit());
     }
 

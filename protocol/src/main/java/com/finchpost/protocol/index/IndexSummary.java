@@ -7,8 +7,10 @@ import com.finchpost.protocol.VerificationException;
 import com.finchpost.protocol.codec.ByteReader;
 import com.finchpost.protocol.codec.ByteWriter;
 import com.finchpost.protocol.codec.Bytes;
+import com.finchpost.protocol.company.CompanyKeys;
 import com.google.common.collect.ImmutableMultiset;
 import java.util.Comparator;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -49,6 +51,19 @@ public record IndexSummary(ReviewCounts counts, @Nullable Bytes backfillKey) {
 
     public boolean isComplete() {
         return backfillKey == null;
+    }
+
+    /** Returns false if no review can be counted by facets that only {@link ReviewFacets#parseLiterally} gives it. */
+    public boolean mayHaveLiteralFacets() {
+        return counts.facets().elementSet().stream()
+                .anyMatch(facets -> facets.rating() == null || facets.hasDeprecatedLanguage());
+    }
+
+    /** No filter selects a deprecated language code, so an index that still has one is incomplete for a client. */
+    public IndexSummary excludeDeprecatedIndex() {
+        return counts.facets().elementSet().stream().anyMatch(ReviewFacets::hasDeprecatedLanguage)
+                ? new IndexSummary(ReviewCounts.of(List.of()), Bytes.ofUtf8(CompanyKeys.REVIEW_PREFIX))
+                : this;
     }
 
     public boolean coversReview(Bytes reviewKey) {

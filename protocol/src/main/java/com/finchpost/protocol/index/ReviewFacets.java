@@ -3,6 +3,7 @@ package com.finchpost.protocol.index;
 import com.finchpost.protocol.codec.Bytes;
 import com.google.common.base.Ascii;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -26,6 +27,10 @@ public record ReviewFacets(
     static final String LANGUAGE_FORM = "a language tag with a two-letter code, such as de or pt-BR";
 
     private static final Pattern LANGUAGE_TAG = Pattern.compile("[A-Za-z]{2}([-_][A-Za-z0-9_-]*)?");
+    /** The two-letter codes that ISO 639 has replaced. Android and old Java releases still produce some. */
+    private static final Map<String, String> CODES_BY_DEPRECATED_CODE =
+            Map.of("in", "id", "iw", "he", "ji", "yi", "jw", "jv", "mo", "ro");
+
     private static final Pattern OBJECT_START = Pattern.compile("[\\s\\uFEFF]*+\\{");
 
     /** Accepts exactly RFC 8259, as the TypeScript library does: no limit of the parser's own can reject a value. */
@@ -43,8 +48,17 @@ public record ReviewFacets(
         return parse(value.toUtf8(), _ -> {});
     }
 
+    /** Returns the facets in log format 5, which ignores an {@link ExportedRating} and keeps a deprecated language code. */
+    public static ReviewFacets parseLiterally(Bytes value) {
+        return parse(value.toUtf8(), /* isLiteral= */ true, _ -> {});
+    }
+
     /** Also tells {@code problemListener} why a value that seems to have a rating or language is not indexed by it. */
     public static ReviewFacets parse(String value, Consumer<String> problemListener) {
+        return parse(value, /* isLiteral= */ false, problemListener);
+    }
+
+    private static ReviewFacets parse(String value, boolean isLiteral, Consumer<String> problemListener) {
         if (!OBJECT_START.matcher(value).lookingAt()) {
             return NONE;
         }
@@ -61,10 +75,10 @@ public record ReviewFacets(
                 JsonToken token = parser.nextToken();
                 if (name.equals("rating")) {
                     hasRating = token != JsonToken.VALUE_NULL;
-                    rating = token.isNumeric() ? roundRating(Double.parseDouble(parser.getString())) : null;
+                    rating = isLiteral && !token.isNumeric() ? null : roundRating(ExportedRating.readNumber(parser));
                 } else if (name.equals("language")) {
                     hasLanguage = token != JsonToken.VALUE_NULL;
-                    language = token == JsonToken.VALUE_STRING ? parseLanguage(parser.getString()) : null;
+                    language = token == JsonToken.VALUE_STRING ? extractCode(parser.getString()) : null;
                 }
                 parser.skipChildren();
             }
@@ -82,25 +96,36 @@ public record ReviewFacets(
         if (hasLanguage && language == null) {
             problemListener.accept("its language is not " + LANGUAGE_FORM);
         }
-        return new ReviewFacets(rating, language);
+        return new ReviewFacets(rating, isLiteral ? language : replaceDeprecatedCode(language));
     }
 
-    /** Returns the filters, other than {@link ReviewFilter#ALL}, that match this review. Each has an index. */
-    public List<ReviewFilter> listFilters() {
+    public boolean hasDeprecatedLanguage() {
+        return language != null && CODES_BY_DEPRECATED_CODE.containsKey(language);
+    }
+
+    /** Returns the facets of the filters, other than {@link ReviewFilter#ALL}, that match this review. Each has an index. */
+    public List<ReviewFacets> listFilters() {
         if (rating == null && language == null) {
             return List.of();
         }
-        ReviewFilter exact = new ReviewFilter(rating, language);
         return rating == null || language == null
-                ? List.of(exact)
-                : List.of(new ReviewFilter(null, language), new ReviewFilter(rating, null), exact);
+                ? List.of(this)
+                : List.of(new ReviewFacets(null, language), new ReviewFacets(rating, null), this);
     }
 
     static @Nullable String parseLanguage(String tag) {
+        return replaceDeprecatedCode(extractCode(tag));
+    }
+
+    private static @Nullable String replaceDeprecatedCode(@Nullable String code) {
+        return code == null ? null : CODES_BY_DEPRECATED_CODE.getOrDefault(code, code);
+    }
+
+    private static @Nullable String extractCode(String tag) {
         return LANGUAGE_TAG.matcher(tag).matches() ? Ascii.toLowerCase(tag.substring(0, 2)) : null;
     }
 
-    private static @Nullable Integer roundRating(double rating) {
-        return rating >= 0 && rating <= MAX_RATING ? Math.max(1, (int) Math.round(rating)) : null;
+    private static @Nullable Integer roundRating(@Nullable Double rating) {
+        return rating != null && rating >= 0 && rating <= MAX_RATING ? Math.max(1, (int) Math.round(rating)) : null;
     }
 }

@@ -10,7 +10,6 @@ import com.finchpost.protocol.index.IndexKeys;
 import com.finchpost.protocol.index.IndexSummary;
 import com.finchpost.protocol.index.ReviewCounts;
 import com.finchpost.protocol.index.ReviewFacets;
-import com.finchpost.protocol.index.ReviewFilter;
 import com.finchpost.protocol.tree.RecordKey;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
@@ -34,7 +33,7 @@ final class IndexWriter {
     private final Path temporaryDirectory;
     private final int maxBufferedBytes;
     private final Multiset<ReviewFacets> counts = HashMultiset.create();
-    private final Map<ReviewFilter, EntryQueue> queuesByFilter = new HashMap<>();
+    private final Map<ReviewFacets, EntryQueue> queuesByFilter = new HashMap<>();
     private @Nullable Hash company;
     private long valueBytes;
     private int bufferedBytes;
@@ -85,7 +84,7 @@ final class IndexWriter {
         unindexedCount += problems.isEmpty() ? 0 : 1;
         counts.add(facets);
         valueBytes += value.length();
-        for (ReviewFilter filter : facets.listFilters()) {
+        for (ReviewFacets filter : facets.listFilters()) {
             Bytes entryKey = IndexKeys.createEntryKey(filter, reviewKey);
             queuesByFilter.computeIfAbsent(filter, _ -> new EntryQueue()).buffer.writeU8Prefixed(entryKey);
             bufferedBytes += 1 + entryKey.length();

@@ -166,7 +166,7 @@ class FilterTest {
 
     @Test
     void reviewThatCannotBeIndexedIsStoredAndItsWriterIsTold() throws IOException {
-        String value = "{\"rating\": \"1\", \"text\": \"quoted\"}";
+        String value = "{\"rating\": \"one\", \"text\": \"spelled\"}";
         CommandResult result = origin.runCommand(
                 "write",
                 "--allow-any-value",

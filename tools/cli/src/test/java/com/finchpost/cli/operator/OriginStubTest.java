@@ -115,6 +115,14 @@ class OriginStubTest {
         assertThat(receivedTransactions).isNotEmpty();
     }
 
+    @Test
+    void aliasIsNotSentBeforeLogFormat5() throws IOException {
+        Path edits = Files.writeString(directory.resolve("alias.jsonl"), RedirectTest.formatAlias("a.test", "b.test"));
+
+        assertFails(CommandResult.runCommand("write", edits, configOption), "seller rules need log format 5");
+        assertThat(receivedTransactions).isEmpty();
+    }
+
     private Path writePut(String key) throws IOException {
         return Files.writeString(
                 Files.createTempFile(directory, "edits", ".jsonl"),

@@ -53,6 +53,7 @@ class RedirectTest {
                 .startNetwork(formatRecord("imported.test", "score", "3")
                         + formatRecord("import-alias.test", "redirect", "alias import-alias.test")
                         + formatRecord("import-alias.test", "redirect", "alias imported.test")
+                        + formatRecord("merged.test~imported", "score", "2")
                         + formatRecord("market.test", "score", "4.4")
                         + formatRecord("www.market.test~Scam", "score", "1"));
     }
@@ -112,6 +113,46 @@ class RedirectTest {
     }
 
     @Test
+    void aliasHasNoSellers() throws IOException {
+        assertFails(origin.runCommand("alias", "add", "merged.test", "merger.test"), "seller of an alias");
+
+        origin.runSuccessfully(
+                "write",
+                origin.writeFile(formatEdit(
+                        Operation.ofPut("merger.test~imported", "score", "2"),
+                        Operation.ofDelete("merged.test~imported", "score"),
+                        Operation.ofPut("merged.test", "redirect", "alias merger.test"))));
+
+        assertFails(origin.runCommand("review", "add", "merged.test~new", "--value=Lost."), "seller of an alias");
+    }
+
+    @Test
+    void marketplaceTakedownKeepsItsRulesAndHolds() throws IOException {
+        origin.runSuccessfully("marketplace", "set", "removed.test", "/stores/{seller}");
+        origin.runSuccessfully("review", "add", "removed.test", "--value=Fine.", "--score=4");
+        origin.runSuccessfully("review", "add", "removed.test~acme", "--value=Fine.", "--score=2");
+
+        origin.runSuccessfully("review", "takedown-company", "removed.test");
+
+        assertThat(lookupScore("removed.test")).isEqualTo("null");
+        assertThat(lookupScore("removed.test/stores/acme")).isEqualTo("\"2\"");
+        origin.runSuccessfully("marketplace", "set", "removed.test", "/shops/{seller}");
+        assertFails(origin.runCommand("review", "add", "removed.test", "--value=Back."), "was taken down");
+    }
+
+    @Test
+    void writerOfADigestIsToldTheNameOfThatLiteralId() throws IOException {
+        String id = "ab".repeat(32);
+        origin.runSuccessfully("marketplace", "set", "digest.test", "/{seller}");
+
+        assertThat(origin.runSuccessfully(
+                        "write", origin.writeFile(formatEdit(Operation.ofPut("digest.test~" + id, "score", "5")))))
+                .contains(
+                        origin.lookupCompany("digest.test/" + id).get("company").asString());
+        assertThat(lookupScore("digest.test/" + id)).isEqualTo("null");
+    }
+
+    @Test
     void concurrentWritersCannotFormACycle() throws IOException {
         List<Path> files = List.of(writeAliases("left", "right"), writeAliases("right", "left"));
         List<CompletableFuture<CommandResult>> writers = files.stream()
@@ -136,7 +177,8 @@ class RedirectTest {
         assertFails(
                 origin.runCommand("alias", "add", "deleted.test", "imported.test", "--allow-reused-id"), "orphan.test");
 
-        origin.runSuccessfully("review", "takedown-company", "orphan.test");
+        assertFails(origin.runCommand("review", "takedown-company", "orphan.test"), "is an alias of deleted.test");
+        origin.runSuccessfully("write", origin.writeFile(formatEdit(Operation.ofDeleteCompany("orphan.test"))));
         origin.runSuccessfully("alias", "add", "deleted.test", "imported.test", "--allow-reused-id");
         assertThat(lookupScore("deleted.test")).isEqualTo("\"3\"");
     }
