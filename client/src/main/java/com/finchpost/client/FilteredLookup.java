@@ -192,7 +192,7 @@ public final class FilteredLookup {
     private @Nullable IndexSummary decodeSummary(QueryResult answer) throws IOException {
         Optional<Bytes> value = answer.results().get(1).findFirstValue();
         try {
-            return value.isEmpty() ? null : IndexSummary.decode(value.get());
+            return value.isEmpty() ? null : IndexSummary.decode(value.get()).excludeDeprecatedIndex();
         } catch (VerificationException e) {
             throw new IOException("this release cannot read the index of " + company + ": " + e.getMessage(), e);
         }
