@@ -589,10 +589,14 @@ paths:
       tags: [origin]
       summary: Report what the archive holds, and learn this node's latest version (archive.md)
       security: [token: [archiver]]
+      parameters:
+        - {name: Finchpost-Archive-Id, in: header, description: The archive that the report describes. The node counts what all archives of the credential have, schema: {type: string}}
       requestBody: {required: true, content: {application/json: {schema: {$ref: '#/components/schemas/ArchiveReport'}}}}
       responses:
         '200':
-          description: The node's state. It ignores the progress of another history
+          description: The node's state. It ignores the progress of another history or credential, and any beyond its own log
+          headers:
+            Finchpost-Signed-Millis: {description: The signed time of the node's latest version, schema: {type: integer, format: int64}}
           content: {application/json: {schema: {$ref: '#/components/schemas/ArchiveNodeState'}}}
         4XX: {$ref: '#/components/responses/Refused'}
         5XX: {$ref: '#/components/responses/Unavailable'}
@@ -606,6 +610,7 @@ paths:
         - {name: history, in: query, required: true, description: The history id, schema: {type: string}}
         - {name: first, in: query, required: true, description: A log index, schema: {$ref: '#/components/schemas/Count'}}
         - {name: last, in: query, required: true, description: A log index, schema: {$ref: '#/components/schemas/Count'}}
+        - {name: digest, in: query, description: 'If true, only the digest of the entries; status 503 until the last is committed', schema: {type: string, enum: ['true', 'false']}}
       responses:
         '200': {$ref: '#/components/responses/Binary'}
         4XX: {$ref: '#/components/responses/Refused'}

@@ -7,10 +7,10 @@ Testers showed that the archiver trusted its path, its clock and any one node, a
 | Is this the archive? | `archive_id` in `archiver.json`, saved by the first start, or by `init` if it sees the archive | Creating the archive in `init`, which usually runs on another host |
 | Is it still the same directory? | The lock file's inode, before each write | Writing through a directory descriptor, which would keep filling a hidden archive |
 | How old is a base? | The signed time of a majority | The newest base's time: with a base every three days, text would stay for six |
-| Is a batch genuine? | The first other node that sends the same entries | A majority, which would wait for more nodes |
+| Is a batch genuine? | A second node's digest | Downloading it twice, which doubles the traffic and defeats hedging |
 | What is archived? | The least of the credential's archives, within the node's own log | Letting the first archive win: after restarts, nodes could pick different ones |
 
-The archive's id and the signed time travel in headers, because the previous release refuses unknown JSON members.
+The archive's id and the signed time travel in headers, because the previous release refuses unknown JSON members. Its nodes ignore the request for a digest and send the entries, which the archiver digests itself.
 
 ## What remains
 

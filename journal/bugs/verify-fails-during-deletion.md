@@ -6,7 +6,7 @@
 
 **Cause.** The reader kept the catalog from its start.
 
-**Fix.** For a missing file it reads the catalog again. If that no longer lists the file, it throws `ArchiveChangedException`, and `verify` starts over. A command that does not retry says that it can be repeated.
+**Fix.** For a missing file it reads the catalog again. If that no longer lists the file, it throws `ArchiveChangedException`, and `verify` and `revert` start over. `restore` says that it can be repeated.
 Holding every file open was rejected: a reader would keep the archiver from freeing space.
 
 **Cost.** A repeated read.

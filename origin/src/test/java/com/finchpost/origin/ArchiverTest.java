@@ -449,6 +449,9 @@ class ArchiverTest {
                     if (!route.path().equals("/v1/archive/log") || response.getStatus() != 200) {
                         return response;
                     }
+                    if (request.getParameter("digest") != null) {
+                        return response.withBody("forged".getBytes(UTF_8));
+                    }
                     forgedCount.increment();
                     return response.withBody(
                             ForgedBatches.replaceContents(response.getBody(), "forged".getBytes(UTF_8)));

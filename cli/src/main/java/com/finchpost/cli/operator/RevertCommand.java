@@ -81,10 +81,14 @@ public final class RevertCommand extends PrintingCommand implements Callable<Int
                 ? List.of()
                 : List.of(new NetworkFiles(configFile.resolveSibling("")).getOfflineDirectory());
         ArchiveReader archive = ArchiveReader.open(archiveDirectory, keyOption.readKey(offlineDirectories));
-        try (TemporaryDirectory directory = new TemporaryDirectory(temporaryParent)) {
-            RevertPlan.computePlan(archive, scope, directory.getPath(), plan -> printPlan(plan, directory.getPath()));
-        }
-        return 0;
+        // The plan is printed only after the last read.
+        return archive.readWithRetry(reader -> {
+            try (TemporaryDirectory directory = new TemporaryDirectory(temporaryParent)) {
+                RevertPlan.computePlan(
+                        reader, scope, directory.getPath(), plan -> printPlan(plan, directory.getPath()));
+            }
+            return 0;
+        });
     }
 
     private void printPlan(RevertPlan plan, Path directory) throws IOException, InterruptedException {

@@ -188,8 +188,10 @@ public final class ArchiveEndpoints {
             throw new HttpException(
                     400, "expected 1 <= first <= last, found %d and %d".formatted(firstIndex, lastIndex));
         }
-        if (firstIndex > state.log().getStatus().commitIndex()) {
-            throw new HttpException(503, "this origin node has not committed log entry " + firstIndex);
+        boolean isDigest = "true".equals(request.getParameter("digest"));
+        long requiredIndex = isDigest ? lastIndex : firstIndex;
+        if (requiredIndex > state.log().getStatus().commitIndex()) {
+            throw new HttpException(503, "this origin node has not committed log entry " + requiredIndex);
         }
         String previousDigest = state.log()
                 .readCommittedEntry(firstIndex - 1)
@@ -209,7 +211,8 @@ public final class ArchiveEndpoints {
             throw new HttpException(
                     ArchiveApi.STATUS_COMPACTED, "this origin node has compacted log entry " + firstIndex);
         }
-        return Response.ofBinary(new LogBatch(previousDigest, entries).encode());
+        LogBatch batch = new LogBatch(previousDigest, entries);
+        return Response.ofBinary(isDigest ? batch.digestEntries() : batch.encode());
     }
 
     /** Returns this node's history. It needs no quorum, because the last versions before a loss of that must be archived too. */

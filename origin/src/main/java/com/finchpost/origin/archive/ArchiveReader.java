@@ -37,8 +37,8 @@ public final class ArchiveReader {
     }
 
     /** Reads from an archive, with no effect that prevents a repetition after {@link ArchiveChangedException}. */
-    public interface ReadOperation<T> {
-        T readArchive(ArchiveReader archive) throws IOException;
+    public interface ReadOperation<T, E extends Exception> {
+        T readArchive(ArchiveReader archive) throws IOException, E;
     }
 
     private ArchiveReader(ArchiveDirectory directory) throws IOException {
@@ -52,7 +52,7 @@ public final class ArchiveReader {
     }
 
     /** Runs {@code operation}, and repeats it on the current catalog whenever the archiver has deleted a file that it needs. */
-    public <T> T readWithRetry(ReadOperation<T> operation) throws IOException {
+    public <T, E extends Exception> T readWithRetry(ReadOperation<T, E> operation) throws IOException, E {
         for (ArchiveReader reader = this; ; reader = new ArchiveReader(directory)) {
             try {
                 return operation.readArchive(reader);

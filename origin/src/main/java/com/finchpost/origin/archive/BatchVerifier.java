@@ -61,7 +61,7 @@ final class BatchVerifier {
                     } else if (request == null
                             && (!verdicts.containsKey(peer)
                                     || (isRetrying && verdicts.get(peer) == Verdict.UNAVAILABLE))) {
-                        requests.put(peer, peer.requestEntries(historyId, batch.getFirstIndex(), batch.getLastIndex()));
+                        requests.put(peer, peer.requestDigest(historyId, batch));
                         var _ = requests.get(peer).thenRun(responses::release);
                     }
                 }
@@ -99,18 +99,22 @@ final class BatchVerifier {
         if (request.state() != Future.State.SUCCESS) {
             return Verdict.UNAVAILABLE;
         }
+        HttpResponse response = request.resultNow();
+        byte[] digest = batch.digestEntries();
+        if (response.status() == 200 && Arrays.equals(response.body(), digest)) {
+            return Verdict.CONFIRMED;
+        }
         try {
-            LogBatch other = OriginLink.decodeBatch(request.resultNow());
+            // A node of release 0.6.0 sends the entries.
+            LogBatch other = OriginLink.decodeBatch(response);
             if (other.getLastIndex() < batch.getLastIndex()) {
                 return Verdict.UNAVAILABLE;
             }
-            return Arrays.equals(other.digestEntries(), batch.digestEntries())
-                    ? Verdict.CONFIRMED
-                    : Verdict.CONTRADICTED;
+            return Arrays.equals(other.digestEntries(), digest) ? Verdict.CONFIRMED : Verdict.CONTRADICTED;
         } catch (OriginLink.CompactedException _) {
             return Verdict.COMPACTED;
-        } catch (IOException _) {
-            return Verdict.UNAVAILABLE;
+        } catch (IOException | IllegalArgumentException _) {
+            return response.status() == 200 ? Verdict.CONTRADICTED : Verdict.UNAVAILABLE;
         }
     }
 }

@@ -89,8 +89,19 @@ final class OriginLink implements AutoCloseable {
 
     /** Requests a range, of which the node can return a prefix. Pass the response to {@link #decodeBatch}. */
     CompletableFuture<HttpResponse> requestEntries(UUID historyId, long firstIndex, long lastIndex) {
-        String target =
-                "%s?history=%s&first=%d&last=%d".formatted(ArchiveApi.LOG_PATH, historyId, firstIndex, lastIndex);
+        return sendLogRequest(formatLogTarget(historyId, firstIndex, lastIndex));
+    }
+
+    /** Requests the {@link LogBatch#digestEntries} of the range of {@code batch}. A node of release 0.6.0 sends the entries. */
+    CompletableFuture<HttpResponse> requestDigest(UUID historyId, LogBatch batch) {
+        return sendLogRequest(formatLogTarget(historyId, batch.getFirstIndex(), batch.getLastIndex()) + "&digest=true");
+    }
+
+    private static String formatLogTarget(UUID historyId, long firstIndex, long lastIndex) {
+        return "%s?history=%s&first=%d&last=%d".formatted(ArchiveApi.LOG_PATH, historyId, firstIndex, lastIndex);
+    }
+
+    private CompletableFuture<HttpResponse> sendLogRequest(String target) {
         return context.logTransport()
                 .send(authorizeRequest(HttpRequest.get(url + target))
                         .withTimeout(LOG_TIMEOUT)
