@@ -204,7 +204,10 @@ class BadgeOverlay {
     };
     window.addEventListener('beforeunload', hideOverlay, { capture: true, signal });
     const { navigation } = window as { navigation?: EventTarget };
-    navigation?.addEventListener('navigateerror', showOverlay, { signal });
+    // A content script does not receive `navigateerror`.
+    const watchCancellation = (event: Event) =>
+      (event as Event & { signal: AbortSignal }).signal.addEventListener('abort', showOverlay);
+    navigation?.addEventListener('navigate', watchCancellation, { signal });
   }
 
   /**

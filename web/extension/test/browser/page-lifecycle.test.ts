@@ -95,71 +95,48 @@ describe('the badge', () => {
           const badge = await session.openVerifiedShop('leaving', SHOP_PATH);
           // The page's own listener runs after the badge's, and before the navigation blocks evaluations.
           await badge.evaluate((root) => {
+            const element = root.querySelector('.badge');
+            const options = { visibilityProperty: true };
             addEventListener('beforeunload', () => {
-              const isVisible = root
-                .querySelector('.badge')
-                ?.checkVisibility({ visibilityProperty: true });
-              document.title = `visible: ${String(isVisible)}`;
-              window.setTimeout(() => stop());
+              const wasVisible = element?.checkVisibility(options);
+              window.setTimeout(() => {
+                stop();
+                Object.assign(window, {
+                  visibilities: [wasVisible, element?.checkVisibility(options)],
+                });
+              });
             });
           });
           await badge.page.evaluate(`location.assign('http://localhost:${silentServer.port}/')`);
-          await waitForExpression(badge.page, `document.title.startsWith('visible')`);
-          assert.equal(await badge.page.title(), 'visible: false');
-          await waitUntil(() =>
-            badge.evaluate((root) =>
-              root.querySelector('.badge')?.checkVisibility({ visibilityProperty: true }),
-            ),
-          );
+          await waitForExpression(badge.page, 'window.visibilities');
+          assert.deepEqual(await badge.page.evaluate('visibilities'), [false, true]);
           await badge.page.close();
         });
 
       if (target === 'chromium')
-        for (const [event, leaveAndReturn] of [
-          [
-            'its tab is hidden',
-            async (page: Page) => {
-              const otherPage = await session.openPage(getTextUrl());
-              await waitForExpression(page, 'document.hidden');
-              await otherPage.close();
-            },
-          ],
-          [
-            'Back leads to a cached page',
-            async (page: Page) => {
-              await restoreCachedPage(page);
-              await page.evaluate('setTimeout(() => history.forward())');
-              await waitForExpression(page, `'hadAnswerInLastFrame' in window`);
-            },
-          ],
-        ] as const)
-          it(
-            `has left the screen before ${event}`,
-            { todo: 'Chromium draws no further frame, and shows the last one on return' },
-            async (context) => {
-              const page = await session.openPage(getTextUrl());
-              context.after(() => page.close());
-              await followLink(page, session.getShopUrl('last-frame', SHOP_PATH));
-              const badge = await BadgeDriver.attach(page);
-              await badge.waitUntilVerified();
-              await badge.evaluate((root) => {
-                let hasAnswer = true;
-                const element = root.querySelector('.badge');
-                window.setInterval(() =>
-                  requestAnimationFrame(() => {
-                    hasAnswer = !!element?.checkVisibility({ visibilityProperty: true });
-                  }),
-                );
-                document.addEventListener(
-                  'visibilitychange',
-                  () => Object.assign(window, { hadAnswerInLastFrame: hasAnswer }),
-                  { once: true },
-                );
-              });
-              await leaveAndReturn(page);
-              assert.equal(await page.evaluate('hadAnswerInLastFrame'), false);
-            },
-          );
+        it(
+          'has left the screen before its tab is hidden',
+          { todo: 'Chromium draws no further frame, and shows the last one on return' },
+          async (context) => {
+            const badge = await session.openVerifiedShop('last-frame', SHOP_PATH);
+            context.after(() => badge.page.close());
+            await badge.evaluate((root) => {
+              const element = root.querySelector('.badge');
+              Object.assign(window, { hasAnswerInFrame: true });
+              window.setInterval(() =>
+                requestAnimationFrame(() => {
+                  Object.assign(window, {
+                    hasAnswerInFrame: !!element?.checkVisibility({ visibilityProperty: true }),
+                  });
+                }),
+              );
+            });
+            const otherPage = await session.openPage(getTextUrl());
+            context.after(() => otherPage.close());
+            await waitForExpression(badge.page, 'document.hidden');
+            assert.equal(await badge.page.evaluate('hasAnswerInFrame'), false);
+          },
+        );
 
       it('shows no older version after a switch to an earlier tab', async () => {
         await setRating('tabs', 4.5);
