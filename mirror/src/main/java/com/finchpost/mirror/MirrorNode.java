@@ -120,17 +120,16 @@ public final class MirrorNode implements AutoCloseable {
         PurgeStatus.register(server, () -> Math.min(store.getPurgedVersion(), cache.getPurgedVersion()));
         var time = new TimeService(
                 key, config.origins(), runtime.getClock(), peers, holders, replica, transport, server.getMetrics());
-        var exclusions = new HolderExclusions(peers);
         SectionLoader sections = ReplicaEndpoints.registerMirror(
                 server,
                 runtime,
                 replica,
                 cache,
                 time,
-                new Forwarder(holders, exclusions, transport, server.getMetrics()),
+                new Forwarder(holders, new HolderExclusions(peers), transport, server.getMetrics()),
                 store::getReadyShards);
         var gateways = new GatewayTable(peers, transport, clock);
-        Gateway.registerRoute(server, GatewaySecret.derive(key), exclusions, gateways);
+        Gateway.registerRoute(server, GatewaySecret.derive(key), replica, gateways);
         Relay.registerRoute(server, gateways, transport);
         // Each version's refreshes arrive as a burst, which lookups must not queue behind (journal/full-fleet.md).
         Executor refreshExecutor = BackgroundThreads.createExecutor("refresh");

@@ -60,8 +60,13 @@ public final class Forwarder implements SectionSource {
 
     @Override
     public CompletableFuture<byte[]> fetchSection(
-            BucketQuery bucket, Hash bucketHash, byte @Nullable [] outdatedSection, MemoryAccount memory) {
-        var plan = new SectionPlan(bucket.query(), bucketHash, outdatedSection, memory);
+            BucketQuery bucket,
+            Hash bucketHash,
+            byte @Nullable [] outdatedSection,
+            @Nullable String relayOperator,
+            MemoryAccount memory) {
+        var plan = new SectionPlan(
+                bucket.query(), bucketHash, outdatedSection, exclusions.findExcludedUrls(relayOperator), memory);
         CompletableFuture<byte[]> section = requester.requestFirst(plan);
         var _ = section.whenComplete((_, failure) -> {
             if (failure != null && plan.searchExhausted) {
@@ -92,12 +97,17 @@ public final class Forwarder implements SectionSource {
         /** Whether every candidate was asked while no origin node was ready. */
         private volatile boolean searchExhausted;
 
-        SectionPlan(Query subQuery, Hash bucketHash, byte @Nullable [] outdatedSection, MemoryAccount memory) {
+        SectionPlan(
+                Query subQuery,
+                Hash bucketHash,
+                byte @Nullable [] outdatedSection,
+                Set<String> excludedUrls,
+                MemoryAccount memory) {
             this.memory = memory;
             this.subQuery = subQuery;
             this.bucketHash = bucketHash;
             shard = getShard(holders, subQuery);
-            excludedUrls = exclusions.findExcludedUrls(subQuery);
+            this.excludedUrls = excludedUrls;
             baseMemory = memory.fork();
             base = outdatedSection == null ? null : SectionBase.fromSection(outdatedSection, subQuery, baseMemory);
         }

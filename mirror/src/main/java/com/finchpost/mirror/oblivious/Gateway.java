@@ -2,7 +2,6 @@ package com.finchpost.mirror.oblivious;
 
 import static java.util.Objects.requireNonNull;
 
-import com.finchpost.mirror.forward.HolderExclusions;
 import com.finchpost.protocol.ReadPaths;
 import com.finchpost.protocol.VerificationException;
 import com.finchpost.protocol.codec.Bytes;
@@ -10,6 +9,9 @@ import com.finchpost.protocol.oblivious.BinaryHttp;
 import com.finchpost.protocol.oblivious.GatewaySecret;
 import com.finchpost.protocol.oblivious.ObliviousExchange;
 import com.finchpost.protocol.oblivious.PrivateLookup;
+import com.finchpost.protocol.tree.TreeId;
+import com.finchpost.replica.PublishedVersion;
+import com.finchpost.replica.Replica;
 import com.finchpost.server.Handler;
 import com.finchpost.server.HttpException;
 import com.finchpost.server.HttpServer;
@@ -33,15 +35,15 @@ public final class Gateway implements Handler {
             413, "the answer exceeds the " + PrivateLookup.MAX_ANSWER_BYTES + " bytes of a private lookup\n");
 
     private final GatewaySecret secret;
-    private final HolderExclusions exclusions;
+    private final Replica replica;
     private final GatewayTable gateways;
     private final Handler lookups;
     private final LongAdder lookupCount;
 
-    private Gateway(HttpServer server, GatewaySecret secret, HolderExclusions exclusions, GatewayTable gateways) {
+    private Gateway(HttpServer server, GatewaySecret secret, Replica replica, GatewayTable gateways) {
         this.secret = secret;
         this.gateways = gateways;
-        this.exclusions = exclusions;
+        this.replica = replica;
         lookups = requireNonNull(server.getRouter().findRoute("GET", ReadPaths.LOOKUP))
                 .handler();
         lookupCount = server.getMetrics()
@@ -49,14 +51,13 @@ public final class Gateway implements Handler {
     }
 
     /** {@code server} must have the lookup route. */
-    public static void registerRoute(
-            HttpServer server, GatewaySecret secret, HolderExclusions exclusions, GatewayTable gateways) {
+    public static void registerRoute(HttpServer server, GatewaySecret secret, Replica replica, GatewayTable gateways) {
         server.getRouter()
                 .post(
                         PrivateLookup.GATEWAY_PATH,
                         TrafficClass.FORWARDED,
                         PrivateLookup.MAX_REQUEST_BYTES,
-                        new Gateway(server, secret, exclusions, gateways));
+                        new Gateway(server, secret, replica, gateways));
     }
 
     @Override
@@ -75,15 +76,17 @@ public final class Gateway implements Handler {
         try {
             lookup = PrivateLookup.decode(exchange.getRequest());
         } catch (VerificationException e) {
-            return sealResponse(exchange, Response.ofText(400, e.getMessage() + "\n"), PrivateLookup.MIN_RESPONSE_BYTES)
+            return sealResponse(exchange, Response.ofText(400, e.getMessage() + "\n"), 0)
                     .toFuture();
         }
+        PublishedVersion latest = replica.getLatest();
+        int minBytes = lookup.computeMinResponseBytes(
+                latest == null ? 0 : latest.header().getBucketBits(TreeId.DATA));
         // Refusals are encrypted too, because they can depend on the company.
-        return exclusions
-                .runExcluding(lookup.query(), lookup.relayOperator(), () -> answerLookup(lookup, request))
+        return answerLookup(lookup, request)
                 .exceptionally(Gateway::describeFailure)
-                .thenApply(response -> sealResponse(
-                        exchange, limitResponse(response, request.memory()), lookup.computeMinResponseBytes()));
+                .thenApply(response ->
+                        sealResponse(exchange, limitResponse(response, minBytes, request.memory()), minBytes));
     }
 
     private CompletableFuture<Response> answerLookup(PrivateLookup lookup, Request outer) {
@@ -93,7 +96,7 @@ public final class Gateway implements Handler {
                     inner.method(),
                     inner.path(),
                     inner.query(),
-                    inner.headers(),
+                    name -> name.equals(PrivateLookup.OPERATOR_HEADER) ? lookup.relayOperator() : null,
                     inner.body(),
                     outer.clientAddress(),
                     Map.of(),
@@ -113,11 +116,13 @@ public final class Gateway implements Handler {
         throw new IllegalStateException("the lookup handler failed", failure);
     }
 
-    private static Response limitResponse(Response response, MemoryAccount memory) {
+    private static Response limitResponse(Response response, int minBytes, MemoryAccount memory) {
         if (response.getContentLength() > PrivateLookup.MAX_ANSWER_BYTES) {
             return TOO_LARGE;
         }
-        return memory.tryCharge((long) MEMORY_FACTOR * response.getContentLength()) ? response : NO_MEMORY;
+        return memory.tryCharge((long) MEMORY_FACTOR * Math.max(minBytes, response.getContentLength()))
+                ? response
+                : NO_MEMORY;
     }
 
     private static Response sealResponse(ObliviousExchange exchange, Response inner, int minBytes) {

@@ -19,8 +19,8 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -62,13 +62,10 @@ class ForwarderSimulationTest {
     void relayIsNotAskedForTheSectionOfItsPrivateLookup() {
         String relayOperator =
                 fleet.addMirror(0, SimulatedFleet.withProbes(true, HONEST)).operator();
-        var lookup = new CompletableFuture<Boolean>();
-        var _ = exclusions.runExcluding(QUERY, relayOperator, () -> lookup);
 
-        assertThat(forwardSections(10)).hasSize(10);
+        assertThat(forwardSections(10, relayOperator)).hasSize(10);
         assertThat(fleet.countDataRequests(MIRROR_URLS)).isZero();
 
-        lookup.complete(true);
         assertThat(forwardSections(10)).hasSize(10);
         assertThat(fleet.countDataRequests(MIRROR_URLS)).isPositive();
     }
@@ -76,9 +73,8 @@ class ForwarderSimulationTest {
     @Test
     void neitherShieldNorOriginIsAskedIfAShieldIsTheRelay() {
         String relayOperator = fleet.addShield(HONEST).operator();
-        var _ = exclusions.runExcluding(QUERY, relayOperator, CompletableFuture::new);
 
-        assertThat(forwardSections(10)).isEmpty();
+        assertThat(forwardSections(10, relayOperator)).isEmpty();
         assertThat(fleet.countDataRequests("https://")).isZero();
     }
 
@@ -175,20 +171,28 @@ class ForwarderSimulationTest {
     /** Forwards one section, waits until every retry delay has ended, and returns whether the section arrived. */
     private boolean tryForwardSection() {
         var section = forwarder.fetchSection(
-                QUERY.splitByBucket(4).getFirst(), TreeHashes.EMPTY_BUCKET, null, MemoryAccount.UNLIMITED);
+                QUERY.splitByBucket(4).getFirst(), TreeHashes.EMPTY_BUCKET, null, null, MemoryAccount.UNLIMITED);
         fleet.scheduler.advanceTime(Duration.ofSeconds(8));
         return section.isDone() && !section.isCompletedExceptionally();
     }
 
-    /** Forwards 100 sections a second, and returns the ascending waits of those that succeed. */
     private List<Long> forwardSections(int sectionCount) {
+        return forwardSections(sectionCount, null);
+    }
+
+    /** Forwards 100 sections a second, and returns the ascending waits of those that succeed. */
+    private List<Long> forwardSections(int sectionCount, @Nullable String relayOperator) {
         List<Long> waitMillis = new ArrayList<>();
         fleet.scheduler.advanceTime(Duration.ofSeconds(10));
         for (int count = 0; count < sectionCount; count++) {
             long startNanos = fleet.scheduler.getNowNanos();
             var _ = forwarder
                     .fetchSection(
-                            QUERY.splitByBucket(4).getFirst(), TreeHashes.EMPTY_BUCKET, null, MemoryAccount.UNLIMITED)
+                            QUERY.splitByBucket(4).getFirst(),
+                            TreeHashes.EMPTY_BUCKET,
+                            null,
+                            relayOperator,
+                            MemoryAccount.UNLIMITED)
                     .thenRun(() -> waitMillis.add(NANOSECONDS.toMillis(fleet.scheduler.getNowNanos() - startNanos)));
             fleet.scheduler.advanceTime(Duration.ofMillis(10));
         }

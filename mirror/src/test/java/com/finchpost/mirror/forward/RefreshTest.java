@@ -13,6 +13,7 @@ import com.finchpost.protocol.codec.Bytes;
 import com.finchpost.protocol.codec.Hash;
 import com.finchpost.protocol.company.CompanyKeys;
 import com.finchpost.protocol.index.IndexKeys;
+import com.finchpost.protocol.oblivious.PrivateLookup;
 import com.finchpost.protocol.proof.KeyRange;
 import com.finchpost.protocol.proof.Query;
 import com.finchpost.protocol.tree.Mutation;
@@ -23,6 +24,7 @@ import com.finchpost.replica.lookup.SectionBatch;
 import com.finchpost.replica.lookup.SectionHandler;
 import com.finchpost.replica.testing.TestOrigin;
 import com.finchpost.replica.testing.TestServer;
+import com.finchpost.transport.HttpRequest;
 import com.google.common.collect.Lists;
 import java.time.Duration;
 import java.util.List;
@@ -88,6 +90,27 @@ class RefreshTest extends FleetTestBase {
 
         // The other section is the score's.
         waitForRefreshCount(2);
+    }
+
+    @Test
+    void sectionOfAPrivateLookupIsNotRefreshed() throws Exception {
+        var lookup = new PrivateLookup(Query.of(CompanyKeys.createReviewRange(SCORE_KEY.partitionHash(), 1)), "relay");
+        HttpRequest request = HttpRequest.get(mirror.server().getUrl() + lookup.formatTarget())
+                .withHeader(PrivateLookup.OPERATOR_HEADER, lookup.relayOperator());
+        long writtenBytes = mirror.cache().getEntries().getWrittenBytes();
+        for (int count = 0; count < 3; count++) {
+            assertThat(holder.server().getTransport().send(request).join().status())
+                    .isEqualTo(200);
+        }
+        await().atMost(TIMEOUT).until(() -> mirror.cache().getEntries().getWrittenBytes() > writtenBytes);
+
+        // The only key that the refresher can find is that of the score, which was read directly.
+        assertThat(mirror.cache()
+                        .getEntries()
+                        .listIds(
+                                SCORE_KEY.partitionHash().getBucketIndex(TestOrigin.BUCKET_BITS),
+                                TestOrigin.BUCKET_BITS))
+                .hasSize(1);
     }
 
     @Test

@@ -2,6 +2,7 @@ package com.finchpost.protocol.oblivious;
 
 import com.finchpost.protocol.ReadPaths;
 import com.finchpost.protocol.VerificationException;
+import com.finchpost.protocol.codec.Hash;
 import com.finchpost.protocol.proof.KeyRange;
 import com.finchpost.protocol.proof.Query;
 import java.util.Base64;
@@ -26,14 +27,28 @@ public record PrivateLookup(Query query, String relayOperator) {
     /** Leaves room for the framing. A page of one company is always smaller. */
     public static final int MAX_ANSWER_BYTES = MAX_RESPONSE_BYTES - 1024;
 
-    public static final int MIN_RESPONSE_BYTES = 2048;
+    public static final String OPERATOR_HEADER = "finchpost-relay-operator";
 
     private static final int MIN_REQUEST_BYTES = 256;
-    private static final int RESPONSE_BYTES_PER_PARTITION = 1024;
+
+    /** The signed root and the framing. */
+    private static final int FIXED_RESPONSE_BYTES = 400;
+
+    /** A level of a bucket's trie: two tags and the sibling's hash. */
+    private static final int LEVEL_BYTES = 2 + Hash.BYTES;
+
+    /** The levels above a partition, in a bucket of up to about a thousand. */
+    private static final int BUCKET_DEPTH = 12;
+
+    /** The levels above a review, in a company of 2 million with decimal or random ids. */
+    private static final int PARTITION_DEPTH = 32;
+
+    /** A neighbour's key and the hash of its value. */
+    private static final int LEAF_BYTES = 112;
+
     private static final int MAX_COUNTED_PARTITIONS = 7;
     private static final String AUTHORITY = "gateway.invalid";
     private static final String TARGET_PREFIX = ReadPaths.LOOKUP + "?q=";
-    private static final String OPERATOR_HEADER = "finchpost-relay-operator";
 
     /** Accepts no other method, path or parameter, so a gateway is no proxy. */
     public static PrivateLookup decode(byte[] plaintext) throws VerificationException {
@@ -62,13 +77,18 @@ public record PrivateLookup(Query query, String relayOperator) {
         return TARGET_PREFIX + Base64.getUrlEncoder().withoutPadding().encodeToString(query.encode());
     }
 
-    /** Covers a score and its proof for each partition, so that the size does not show which of them exist. */
-    public int computeMinResponseBytes() {
-        long partitionCount = query.ranges().stream()
+    /**
+     * Covers the largest proof of a score for each partition, so that the size shows neither which of them exist nor how
+     * many reviews they have. That proof has two paths to neighbours of an absent key, or one and the score's value.
+     */
+    public int computeMinResponseBytes(int bucketBits) {
+        int partitionCount = (int) query.ranges().stream()
                 .map(KeyRange::partitionHash)
                 .distinct()
                 .limit(MAX_COUNTED_PARTITIONS)
                 .count();
-        return MIN_RESPONSE_BYTES + (int) (partitionCount - 1) * RESPONSE_BYTES_PER_PARTITION;
+        int partitionBytes =
+                bucketBits * Hash.BYTES + BUCKET_DEPTH * LEVEL_BYTES + 2 * (PARTITION_DEPTH * LEVEL_BYTES + LEAF_BYTES);
+        return FIXED_RESPONSE_BYTES + partitionCount * partitionBytes;
     }
 }

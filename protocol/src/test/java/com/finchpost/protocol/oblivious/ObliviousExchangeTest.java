@@ -83,14 +83,28 @@ class ObliviousExchangeTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"0, 2048", "2041, 2048", "2042, 4096", "16377, 16384", "16378, 32768"})
+    @CsvSource({"0, 4096", "4089, 4096", "4090, 8192", "16377, 16384", "16378, 32768"})
     void responseIsPaddedToAPowerOfTwo(int contentBytes, int expectedBytes) throws VerificationException {
         var response = new BinaryHttp.Response(200, Map.of(), Bytes.wrap(new byte[contentBytes]));
 
-        byte[] encoded = response.encode(LOOKUP.computeMinResponseBytes());
+        byte[] encoded = response.encode(LOOKUP.computeMinResponseBytes(20));
 
         assertThat(encoded).hasSize(expectedBytes);
         assertThat(BinaryHttp.Response.decode(encoded)).isEqualTo(response);
+    }
+
+    /** Each partition has a root path, a score of 900 bytes, and a path of 40 levels to a review. */
+    @ParameterizedTest
+    @CsvSource({"1, 0, 4096", "1, 24, 4096", "2, 24, 8192", "3, 20, 16384", "5, 10, 16384", "5, 24, 32768"})
+    void scoresOfLargeCompaniesHaveTheSizeOfAbsentOnes(int partitionCount, int bucketBits, int expectedBytes) {
+        var query = new Query(IntStream.range(0, partitionCount)
+                .mapToObj(index -> KeyRange.ofPoint(RecordKey.of("shop-" + index + ".example", "score")))
+                .toList());
+        int minBytes = new PrivateLookup(query, "volunteer").computeMinResponseBytes(bucketBits);
+
+        assertThat(IntStream.of(0, 350 + partitionCount * (32 * bucketBits + 900 + 40 * 34 + 100)))
+                .map(length -> new BinaryHttp.Response(200, Map.of(), Bytes.wrap(new byte[length])))
+                .allSatisfy(response -> assertThat(response.encode(minBytes)).hasSize(expectedBytes));
     }
 
     @Test

@@ -3,6 +3,7 @@ package com.finchpost.replica.lookup;
 import static java.util.Objects.requireNonNull;
 
 import com.finchpost.protocol.VerificationException;
+import com.finchpost.protocol.oblivious.PrivateLookup;
 import com.finchpost.protocol.proof.AnswerEncoder;
 import com.finchpost.protocol.proof.BucketQuery;
 import com.finchpost.protocol.proof.Query;
@@ -53,9 +54,13 @@ public final class LookupHandler implements Handler {
     private final LookupMetrics metrics;
     private final AnswerCache answers = new AnswerCache();
 
-    /** The parameters of one request. */
+    /** The parameters of one request. A gateway sets {@code relayOperator}, which restricts that request only. */
     private record Lookup(
-            Request request, String encodedQuery, long minVersion, LookupMetrics.Measurement measurement) {}
+            Request request,
+            String encodedQuery,
+            long minVersion,
+            @Nullable String relayOperator,
+            LookupMetrics.Measurement measurement) {}
 
     public LookupHandler(TreeId tree, Replica replica, SectionLoader sections, Executor eventLoops, Metrics metrics) {
         this.tree = tree;
@@ -69,7 +74,12 @@ public final class LookupHandler implements Handler {
     public CompletableFuture<Response> handle(Request request) {
         String encodedQuery = request.requireParameter("q");
         long minVersion = request.getLongParameter("min_version", 0);
-        var lookup = new Lookup(request, encodedQuery, minVersion, metrics.new Measurement());
+        var lookup = new Lookup(
+                request,
+                encodedQuery,
+                minVersion,
+                request.getHeader(PrivateLookup.OPERATOR_HEADER),
+                metrics.new Measurement());
         if (!hasActiveVersion(minVersion) && activateClientRoot(request, minVersion) && !hasActiveVersion(minVersion)) {
             lookup.measurement().markRemote();
             return replica.waitUntil(() -> hasActiveVersion(minVersion), MIN_VERSION_TIMEOUT)
@@ -129,7 +139,7 @@ public final class LookupHandler implements Handler {
         }
         List<BucketQuery> buckets = decodeQuery(lookup.encodedQuery())
                 .splitByBucket(version.header().getBucketBits(tree));
-        List<@Nullable List<byte[]>> cached = findCachedSections(version, buckets, request.memory());
+        List<@Nullable List<byte[]>> cached = findCachedSections(lookup, version, buckets);
         int missCount = Collections.frequency(cached, null);
         if (missCount == 0) {
             answer = encodeAnswer(lookup, version, buckets, Lists.transform(cached, Objects::requireNonNull));
@@ -145,11 +155,15 @@ public final class LookupHandler implements Handler {
     }
 
     private List<@Nullable List<byte[]>> findCachedSections(
-            PublishedVersion version, List<BucketQuery> buckets, MemoryAccount memory) {
+            Lookup lookup, PublishedVersion version, List<BucketQuery> buckets) {
         List<@Nullable List<byte[]>> cached = new ArrayList<>(buckets.size());
         for (BucketQuery bucket : buckets) {
             cached.add(sections.findCachedSection(
-                    tree, bucket, version.getBucketHash(tree, bucket.bucketIndex()), memory));
+                    tree,
+                    bucket,
+                    version.getBucketHash(tree, bucket.bucketIndex()),
+                    lookup.relayOperator(),
+                    lookup.request().memory()));
         }
         return cached;
     }
@@ -171,6 +185,7 @@ public final class LookupHandler implements Handler {
                                     tree,
                                     bucket,
                                     version.getBucketHash(tree, bucket.bucketIndex()),
+                                    lookup.relayOperator(),
                                     attemptIndex < MAX_FORWARDED_VERSIONS ? lookup.measurement()::markRemote : null,
                                     memory));
         }
@@ -193,7 +208,7 @@ public final class LookupHandler implements Handler {
                                     lookup,
                                     older,
                                     buckets,
-                                    findCachedSections(older, buckets, memory),
+                                    findCachedSections(lookup, older, buckets),
                                     attemptIndex + 1);
                 });
     }

@@ -62,6 +62,7 @@ final class SectionCache {
     private final EntryCache entries;
     private final Replica replica;
     private final BooleanSupplier forwardsMostLookups;
+    private final boolean isRefreshed;
     private final LongAdder repeatedReadCount = new LongAdder();
 
     /**
@@ -69,9 +70,23 @@ final class SectionCache {
      * and displace a forwarded section that saves a round trip; see journal/mirror-at-peak.md.
      */
     SectionCache(EntryCache entries, Replica replica, BooleanSupplier forwardsMostLookups) {
+        this(entries, replica, forwardsMostLookups, true);
+    }
+
+    private SectionCache(
+            EntryCache entries, Replica replica, BooleanSupplier forwardsMostLookups, boolean isRefreshed) {
+        this.isRefreshed = isRefreshed;
         this.forwardsMostLookups = forwardsMostLookups;
         this.entries = entries;
         this.replica = replica;
+    }
+
+    /**
+     * Returns the view for private lookups. Its whole sections have no listed keys, so the {@link Refresher} cannot name
+     * them to a holder, which may be the relay.
+     */
+    SectionCache createPrivateView() {
+        return new SectionCache(entries, replica, forwardsMostLookups, false);
     }
 
     EntryCache getEntries() {
@@ -301,7 +316,8 @@ final class SectionCache {
     /** The key of a section that the {@link Refresher} may revalidate is listed, and its name is the sub-query. */
     private CacheKey computeSectionKey(TreeId tree, Query query) {
         byte[] encoded = query.encode();
-        return tree == TreeId.DATA
+        return isRefreshed
+                        && tree == TreeId.DATA
                         && query.ranges().size() <= MAX_LISTED_RANGE_COUNT
                         && encoded.length <= SectionBatch.MAX_QUERY_BYTES
                 ? entries.createListedKey(getPartitionHash(query), encoded)

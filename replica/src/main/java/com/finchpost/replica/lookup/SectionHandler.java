@@ -74,7 +74,7 @@ public final class SectionHandler implements Handler {
         if (replica.findBucketHash(TreeId.DATA, bucket.bucketIndex(), bucketHash::equals) == null) {
             throw new HttpException(404, "bucket_hash is in no recent version");
         }
-        List<byte[]> cached = sections.findCachedSection(TreeId.DATA, bucket, bucketHash, memory);
+        List<byte[]> cached = sections.findCachedSection(TreeId.DATA, bucket, bucketHash, null, memory);
         if (cached != null) {
             return encodeResponse(cached, query, difference, memory).toFuture();
         }
@@ -82,7 +82,7 @@ public final class SectionHandler implements Handler {
                 .admitRequest(
                         client,
                         1,
-                        () -> sections.loadSection(TreeId.DATA, bucket, bucketHash, null, memory)
+                        () -> sections.loadSection(TreeId.DATA, bucket, bucketHash, null, null, memory)
                                 .thenApply(section -> encodeResponse(section, query, difference, memory)));
     }
 

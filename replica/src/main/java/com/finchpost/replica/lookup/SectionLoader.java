@@ -42,7 +42,8 @@ public final class SectionLoader {
     private final Replica replica;
     private final SectionSource forwarder;
     private final Executor diskExecutor;
-    private final SectionCache cache;
+    private final SectionCache directCache;
+    private final SectionCache privateCache;
     private final LoadQuota loadQuota = new LoadQuota();
     private final Semaphore writePermits = new Semaphore(MAX_PENDING_WRITE_BYTES);
 
@@ -56,7 +57,9 @@ public final class SectionLoader {
     private final LongAdder storeCount;
     private final LongAdder forwardedCount;
 
-    private record LoadKey(Query subQuery, Hash bucketHash) {}
+    /** A load that may not ask {@code relayOperator} can fail where another succeeds, so the two are not coalesced. */
+    private record LoadKey(
+            Query subQuery, Hash bucketHash, @Nullable String relayOperator) {}
 
     /** The page file's section of a bucket. An outdated one is the base of a difference; a missing one is empty. */
     private record FileSection(List<byte[]> buffers, boolean isCurrent) {
@@ -73,7 +76,8 @@ public final class SectionLoader {
         this.replica = replica;
         this.forwarder = forwarder;
         this.diskExecutor = diskExecutor;
-        cache = new SectionCache(entries, replica, forwardsMostLookups);
+        directCache = new SectionCache(entries, replica, forwardsMostLookups);
+        privateCache = directCache.createPrivateView();
         hitCount = createCounter(metrics, "cache");
         coalescedCount = createCounter(metrics, "coalesced");
         storeCount = createCounter(metrics, "store");
@@ -92,19 +96,24 @@ public final class SectionLoader {
     }
 
     SectionCache getCache() {
-        return cache;
+        return directCache;
+    }
+
+    private SectionCache selectCache(@Nullable String relayOperator) {
+        return relayOperator == null ? directCache : privateCache;
     }
 
     /** Counts a section that the {@link AnswerCache} has supplied. */
     void recordCacheHit() {
         hitCount.increment();
-        cache.getEntries().recordRequest();
+        directCache.getEntries().recordRequest();
     }
 
     /** Returns a copy of a cached section, which it charges to {@code memory}. */
     @Nullable
-    List<byte[]> findCachedSection(TreeId tree, BucketQuery bucket, Hash bucketHash, MemoryAccount memory) {
-        List<byte[]> section = cache.findSection(tree, bucket, bucketHash);
+    List<byte[]> findCachedSection(
+            TreeId tree, BucketQuery bucket, Hash bucketHash, @Nullable String relayOperator, MemoryAccount memory) {
+        List<byte[]> section = selectCache(relayOperator).findSection(tree, bucket, bucketHash);
         if (section == null) {
             return null;
         }
@@ -116,28 +125,31 @@ public final class SectionLoader {
      * Loads a section that {@link #findCachedSection} lacks, and charges it to {@code memory}. The future fails if no
      * permitted source has it, or if {@code memory} refuses a charge.
      *
+     * @param relayOperator of a private lookup; null for any other request
      * @param forwardListener runs if the load waits for another node; null forbids that
      */
     CompletableFuture<List<byte[]>> loadSection(
             TreeId tree,
             BucketQuery bucket,
             Hash bucketHash,
+            @Nullable String relayOperator,
             @Nullable Runnable forwardListener,
             MemoryAccount memory) {
+        var key = new LoadKey(bucket.query(), bucketHash, relayOperator);
         Supplier<CompletableFuture<List<byte[]>>> fallback = () -> {
             if (forwardListener == null || tree != TreeId.DATA) {
                 return CompletableFuture.failedFuture(createNotHeldException());
             }
-            return loadRemoteSection(bucket, bucketHash, forwardListener, memory);
+            return loadRemoteSection(bucket, key, forwardListener, memory);
         };
         try (StoreSnapshot snapshot = replica.acquireSnapshot(tree, bucket.bucketIndex(), bucketHash)) {
             if (snapshot == null) {
                 return fallback.get();
             }
         }
-        return loadOnce(storeLoads, bucket, bucketHash, memory, identity(), () -> {
+        return loadOnce(storeLoads, key, memory, identity(), () -> {
                     storeCount.increment();
-                    return readFromDisk(() -> readSection(tree, bucket, bucketHash, memory));
+                    return readFromDisk(() -> readSection(tree, bucket, key, memory));
                 })
                 .exceptionallyCompose(error ->
                         MemoryAccount.isRefusal(error) ? CompletableFuture.failedFuture(error) : fallback.get());
@@ -145,15 +157,14 @@ public final class SectionLoader {
 
     /** Loads the section of a bucket that the store lacks: from the page file, else from another node. */
     private CompletableFuture<List<byte[]>> loadRemoteSection(
-            BucketQuery bucket, Hash bucketHash, Runnable forwardListener, MemoryAccount memory) {
-        CompletableFuture<FileSection> cached = cache.mayContainSection(bucket)
+            BucketQuery bucket, LoadKey key, Runnable forwardListener, MemoryAccount memory) {
+        CompletableFuture<FileSection> cached = selectCache(key.relayOperator()).mayContainSection(bucket)
                 ? loadOnce(
                         fileLoads,
-                        bucket,
-                        bucketHash,
+                        key,
                         memory,
                         FileSection::buffers,
-                        () -> readFromDisk(() -> readFileSection(bucket, bucketHash)))
+                        () -> readFromDisk(() -> readFileSection(bucket, key)))
                 : CompletableFuture.completedFuture(FileSection.MISSING);
         return cached.thenCompose(section -> {
             if (section.isCurrent()) {
@@ -163,16 +174,16 @@ public final class SectionLoader {
             forwardListener.run();
             return loadOnce(
                     forwardedLoads,
-                    bucket,
-                    bucketHash,
+                    key,
                     memory,
                     identity(),
-                    () -> forwardSection(bucket, bucketHash, Iterables.getFirst(section.buffers(), null), memory));
+                    () -> forwardSection(bucket, key, Iterables.getFirst(section.buffers(), null), memory));
         });
     }
 
-    private FileSection readFileSection(BucketQuery bucket, Hash bucketHash) {
-        List<byte[]> current = cache.loadSection(TreeId.DATA, bucket, bucketHash);
+    private FileSection readFileSection(BucketQuery bucket, LoadKey key) {
+        SectionCache cache = selectCache(key.relayOperator());
+        List<byte[]> current = cache.loadSection(TreeId.DATA, bucket, key.bucketHash());
         if (current != null) {
             return new FileSection(current, true);
         }
@@ -181,15 +192,17 @@ public final class SectionLoader {
     }
 
     private CompletableFuture<List<byte[]>> forwardSection(
-            BucketQuery bucket, Hash bucketHash, byte @Nullable [] outdated, MemoryAccount memory) {
+            BucketQuery bucket, LoadKey key, byte @Nullable [] outdated, MemoryAccount memory) {
         forwardedCount.increment();
-        return forwarder.fetchSection(bucket, bucketHash, outdated, memory).thenApply(section -> {
-            cacheSection(bucket, bucketHash, section);
-            return List.of(section);
-        });
+        return forwarder
+                .fetchSection(bucket, key.bucketHash(), outdated, key.relayOperator(), memory)
+                .thenApply(section -> {
+                    cacheSection(selectCache(key.relayOperator()), bucket, key.bucketHash(), section);
+                    return List.of(section);
+                });
     }
 
-    private void cacheSection(BucketQuery bucket, Hash bucketHash, byte[] section) {
+    private void cacheSection(SectionCache cache, BucketQuery bucket, Hash bucketHash, byte[] section) {
         cache.bufferSection(bucket, bucketHash, section);
         if (writePermits.tryAcquire(section.length)) {
             var _ = CompletableFuture.supplyAsync(() -> cache.putSection(bucket, bucketHash, section), diskExecutor)
@@ -210,8 +223,7 @@ public final class SectionLoader {
     /** Runs {@code loader}, unless the same load is already in {@code pendingLoads}, and charges the result. */
     private <T> CompletableFuture<T> loadOnce(
             Map<LoadKey, CompletableFuture<T>> pendingLoads,
-            BucketQuery bucket,
-            Hash bucketHash,
+            LoadKey key,
             MemoryAccount memory,
             Function<T, List<byte[]>> toBuffers,
             Supplier<CompletableFuture<T>> loader) {
@@ -219,7 +231,6 @@ public final class SectionLoader {
             var _ = chargeSection(toBuffers.apply(loaded), memory);
             return loaded;
         };
-        LoadKey key = new LoadKey(bucket.query(), bucketHash);
         CompletableFuture<T> result = new CompletableFuture<>();
         CompletableFuture<T> pending = pendingLoads.putIfAbsent(key, result);
         if (pending != null) {
@@ -227,7 +238,7 @@ public final class SectionLoader {
             // The pending load is charged to another client, whose lack of memory must not fail this one.
             return pending.thenApply(charger)
                     .exceptionallyCompose(error -> pending.isCompletedExceptionally() && MemoryAccount.isRefusal(error)
-                            ? loadOnce(pendingLoads, bucket, bucketHash, memory, toBuffers, loader)
+                            ? loadOnce(pendingLoads, key, memory, toBuffers, loader)
                             : CompletableFuture.failedFuture(error));
         }
         var _ = CompletableFuture.completedFuture(loader)
@@ -249,13 +260,13 @@ public final class SectionLoader {
     }
 
     /** The store checks every page and value against the bucket hash. */
-    private List<byte[]> readSection(TreeId tree, BucketQuery bucket, Hash bucketHash, MemoryAccount memory) {
-        try (StoreSnapshot snapshot = replica.acquireSnapshot(tree, bucket.bucketIndex(), bucketHash);
+    private List<byte[]> readSection(TreeId tree, BucketQuery bucket, LoadKey key, MemoryAccount memory) {
+        try (StoreSnapshot snapshot = replica.acquireSnapshot(tree, bucket.bucketIndex(), key.bucketHash());
                 MemoryAccount workingMemory = memory.fork()) {
             if (snapshot == null) {
                 throw createNotHeldException();
             }
-            return cache.readSection(snapshot, tree, bucket, workingMemory);
+            return selectCache(key.relayOperator()).readSection(snapshot, tree, bucket, workingMemory);
         } catch (StoreException e) {
             LOG.debug("Store read failed", e);
             replica.reportCorruption(tree, bucket.bucketIndex());

@@ -28,7 +28,7 @@ class SectionLoaderTest extends OriginTestBase {
 
     @BeforeEach
     void createLoader() {
-        SectionSource forwarder = (_, _, _, _) -> {
+        SectionSource forwarder = (_, _, _, _, _) -> {
             fetches.add(new CompletableFuture<>());
             return fetches.getLast();
         };
@@ -42,12 +42,24 @@ class SectionLoaderTest extends OriginTestBase {
     }
 
     @Test
+    void privateLoadThatFindsNoHolderFailsNoOtherLoad() {
+        var excluding = loader.loadSection(TreeId.DATA, BUCKET, BUCKET_HASH, "alice", () -> {}, UNLIMITED);
+        var others = List.of(
+                loadSection(), loader.loadSection(TreeId.DATA, BUCKET, BUCKET_HASH, "bob", () -> {}, UNLIMITED));
+        fetches.getFirst().completeExceptionally(new IllegalStateException("only alice holds the bucket"));
+        fetches.forEach(fetch -> fetch.complete(new byte[] {7}));
+
+        assertThat(excluding).isCompletedExceptionally();
+        assertThat(others).allMatch(load -> load.join().getFirst()[0] == 7);
+    }
+
+    @Test
     void concurrentMissesShareOneFetch() {
         List<CompletableFuture<List<byte[]>>> loads = List.of(loadSection(), loadSection());
         fetches.getFirst().complete(new byte[] {7});
 
         assertThat(loads).allMatch(load -> load.join().getFirst()[0] == 7);
-        assertThat(loader.findCachedSection(TreeId.DATA, BUCKET, BUCKET_HASH, UNLIMITED))
+        assertThat(loader.findCachedSection(TreeId.DATA, BUCKET, BUCKET_HASH, null, UNLIMITED))
                 .containsExactly(new byte[] {7});
         assertThat(fetches).hasSize(1);
     }
@@ -56,7 +68,7 @@ class SectionLoaderTest extends OriginTestBase {
     void peerRequestDoesNotWaitForAForwardedLoad() {
         assertThat(loadSection()).isNotDone();
 
-        assertThat(loader.loadSection(TreeId.DATA, BUCKET, BUCKET_HASH, null, UNLIMITED))
+        assertThat(loader.loadSection(TreeId.DATA, BUCKET, BUCKET_HASH, null, null, UNLIMITED))
                 .isCompletedExceptionally();
     }
 
@@ -85,11 +97,11 @@ class SectionLoaderTest extends OriginTestBase {
         fetches.getFirst().complete(new byte[100_001]);
 
         assertThat(load).isCompleted();
-        assertThat(loader.findCachedSection(TreeId.DATA, BUCKET, BUCKET_HASH, UNLIMITED))
+        assertThat(loader.findCachedSection(TreeId.DATA, BUCKET, BUCKET_HASH, null, UNLIMITED))
                 .isNull();
     }
 
     private CompletableFuture<List<byte[]>> loadSection() {
-        return loader.loadSection(TreeId.DATA, BUCKET, BUCKET_HASH, () -> {}, UNLIMITED);
+        return loader.loadSection(TreeId.DATA, BUCKET, BUCKET_HASH, null, () -> {}, UNLIMITED);
     }
 }

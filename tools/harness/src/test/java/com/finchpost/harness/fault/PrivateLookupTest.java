@@ -167,7 +167,7 @@ class PrivateLookupTest {
         assertThat(relayed).hasSizeGreaterThanOrEqualTo(companies.size()).allSatisfy(exchange -> {
             assertThat(exchange.request().query()).isEmpty();
             assertThat(exchange.request().body()).hasSize(256 + ObliviousExchange.REQUEST_OVERHEAD_BYTES);
-            assertThat(exchange.response().join().getBody()).hasSize(2048 + ObliviousExchange.RESPONSE_OVERHEAD_BYTES);
+            assertThat(exchange.response().join().getBody()).hasSize(4096 + ObliviousExchange.RESPONSE_OVERHEAD_BYTES);
         });
     }
 
