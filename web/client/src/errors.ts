@@ -17,7 +17,7 @@ export class TransportError extends Error {
   }
 }
 
-/** The relay of a private lookup has delivered the gateway's `fault`, and is blameless. */
+/** The relay of a private lookup has delivered the gateway's `fault`, and may serve through another. */
 export class GatewayError extends Error {
   override readonly name = 'GatewayError';
   readonly reason: RejectionReason | TransportReason;
@@ -29,6 +29,11 @@ export class GatewayError extends Error {
     super(fault.message);
     this.reason = fault.reason;
   }
+}
+
+/** No request was sent, because a private search has no permitted pair for the relay at present. */
+export class DeferralError extends Error {
+  override readonly name = 'DeferralError';
 }
 
 /** An authentic answer cannot be judged: there is no time proof, and no fallback applies. */

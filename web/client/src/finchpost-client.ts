@@ -8,7 +8,11 @@ import {
 } from './company.js';
 import { type ClientConfig, parseClientConfig } from './config.js';
 import type { AttemptFailure } from './errors.js';
-import { type FilteredAnswer, FilteredLookup } from './filtered-lookup.js';
+import {
+  type FilteredAnswer,
+  FilteredLookup,
+  MAX_FILTERED_REVIEW_LIMIT,
+} from './filtered-lookup.js';
 import { addJsonConversion } from './json.js';
 import { type LookupStep, runSteps } from './lookup-step.js';
 import type { FetchFunction } from './network/node-connection.js';
@@ -19,8 +23,10 @@ import {
   runQueryAttempt,
 } from './network/query-attempt.js';
 import { GatewayCache } from './oblivious/gateway-cache.js';
+import { PairSelector } from './oblivious/pair-selector.js';
 import {
   adaptParameters,
+  MAX_PRIVATE_FILTERED_LIMIT,
   PrivateFetcher,
   type PrivateResources,
 } from './oblivious/private-fetcher.js';
@@ -38,7 +44,7 @@ import { parseTrustRoot } from './protocol/trust-root.js';
 import { MAX_ROOT_AGE_MS } from './protocol/verifier.js';
 import { warmUpVerifier } from './protocol/warm-up.js';
 import { findRegionPrior, readSystemTimeZone } from './region/region-prior.js';
-import type { ReviewFilter } from './review-index.js';
+import { isEmptyFilter, normalizeFilter, type ReviewFilter } from './review-index.js';
 import type { ForkProof } from './root-log/log-proof.js';
 import { RootAuditor, type RootLogStatus } from './root-log/root-auditor.js';
 import { BackgroundRequests, createProbeQuery } from './selection/background-requests.js';
@@ -242,7 +248,7 @@ export class FinchpostClient {
         configuredGateways: config.gateways,
         searcher: this.#searcher,
         getDirectory: () => this.#directory.getDirectory(),
-        refreshDirectory: (source) => this.#refreshDirectoryIfDue(source),
+        refreshDirectory: (source) => this.#refreshDirectoryIfDue(source, true),
       });
     const sessionHints = new HintStore(options.sessionStore ?? new MemoryStateStore());
     const readings = new ReadingCodec(clock, options.bootClock);
@@ -357,7 +363,12 @@ export class FinchpostClient {
     }: Omit<LookupOptions, 'includeCounts' | 'includeRedirect'> = {},
   ): Promise<FilteredAnswer> {
     const host = requireCompanyName(company);
-    const lookup = new FilteredLookup(host, filter, reviewLimit, decodeCursor(cursor));
+    const lookup = new FilteredLookup(
+      host,
+      filter,
+      this.#limitReviewCount(filter, reviewLimit),
+      decodeCursor(cursor),
+    );
     const { value, metadata } = await this.lookupSteps(lookup.createStep(), signal);
     return addJsonConversion({ ...metadata, ...value });
   }
@@ -370,7 +381,14 @@ export class FinchpostClient {
     address: string,
     { signal, ...options }: AddressOptions & { readonly signal?: AbortSignal } = {},
   ): Promise<AddressAnswer> {
-    const { value, metadata } = await this.lookupSteps(createAddressStep(address, options), signal);
+    const reviewLimit = this.#limitReviewCount(
+      options.filter,
+      options.reviewLimit ?? DEFAULT_REVIEW_LIMIT,
+    );
+    const { value, metadata } = await this.lookupSteps(
+      createAddressStep(address, { ...options, reviewLimit }),
+      signal,
+    );
     return addJsonConversion({ ...metadata, ...value });
   }
 
@@ -541,18 +559,27 @@ export class FinchpostClient {
       onAccepted: tree === 'data' ? this.#auditor?.recordAnswer.bind(this.#auditor) : undefined,
     };
     const privateFetcher = tree === 'data' ? this.#privateFetcher : undefined;
-    return (attempt: Attempt) =>
-      privateFetcher
-        ? privateFetcher.runAttempt(context, attempt)
-        : runQueryAttempt(context, attempt);
+    if (!privateFetcher) return (attempt: Attempt) => runQueryAttempt(context, attempt);
+    const pairs = new PairSelector();
+    return (attempt: Attempt) => privateFetcher.runAttempt(context, attempt, pairs);
   }
 
-  #refreshDirectoryIfDue(source: NodeEntry): void {
+  #refreshDirectoryIfDue(source: NodeEntry, isForced = false): void {
     this.#background.trackRefresh(
       this.#directory
-        .refreshIfDue(this.#searcher.getHomeRegion(), source)
+        .refreshIfDue(this.#searcher.getHomeRegion(), source, isForced)
         .then((isRefreshed) => isRefreshed && this.#updateDirectory()),
     );
+  }
+
+  /** Shortens a private, filtered page, which has no byte budget. An invalid limit is left for the lookup to reject. */
+  #limitReviewCount(filter: ReviewFilter | undefined, reviewLimit: number): number {
+    const isLimited =
+      this.#privateFetcher &&
+      filter &&
+      !isEmptyFilter(normalizeFilter(filter)) &&
+      reviewLimit <= MAX_FILTERED_REVIEW_LIMIT;
+    return isLimited ? Math.min(reviewLimit, MAX_PRIVATE_FILTERED_LIMIT) : reviewLimit;
   }
 
   #updateDirectory(): void {

@@ -149,6 +149,53 @@ describe('a private client', { concurrency: true }, () => {
     });
   }
 
+  for (const status of [424, 429]) {
+    it(`reaches the only working gateway of its relay after status ${status} for the others`, async (context) => {
+      const fleet = new PrivateFleet(Array<object>(5).fill({}));
+      fleet.config = { ...fleet.config, origins: [], mirrors: fleet.config.mirrors.slice(0, 1) };
+      // Without the untried gateways, a search would end at the relay's second failure.
+      const parameters = { unreachableSearchMillis: 0, busySearchMillis: 600_000 };
+      const client = await fleet.openPrivateClient(context, { parameters });
+      const gatewayPaths = new Set<string>();
+      fleet.interceptRelay = ({ path }) =>
+        gatewayPaths.add(path).size < 4 ? createResponse(new Uint8Array(), status) : undefined;
+
+      assert.equal((await client.lookupCompanies(['shop.example'])).companies[0]?.score, SCORE);
+    });
+  }
+
+  it('finds a newer gateway if all that it knows are offline', async (context) => {
+    const fleet = new PrivateFleet([{}, ...Array<object>(8).fill({ status: 'offline' }), {}]);
+    fleet.config = { ...fleet.config, origins: [], mirrors: fleet.config.mirrors.slice(0, 9) };
+    const client = await fleet.openPrivateClient(context);
+
+    assert.equal((await client.lookupCompanies(['shop.example'])).companies[0]?.score, SCORE);
+  });
+
+  it('swaps the roles of two mirrors if only the other order works', async (context) => {
+    const fleet = new PrivateFleet([{}, {}]);
+    const client = await fleet.openPrivateClient(context);
+    const relayIds: string[] = [];
+    fleet.interceptRelay = ({ nodeId }) => {
+      relayIds.push(nodeId);
+      return nodeId === relayIds[0] ? createResponse(new Uint8Array(), 424) : undefined;
+    };
+
+    assert.equal((await client.lookupCompanies(['shop.example'])).companies[0]?.score, SCORE);
+    assert.equal(new Set(relayIds).size, 2);
+  });
+
+  it('asks for no more filtered reviews than fit a response', async (context) => {
+    const fleet = new PrivateFleet();
+    const client = await fleet.openPrivateClient(context);
+
+    await client.lookupFiltered('absent.example', { rating: 1 }, { reviewLimit: 50 });
+
+    const query = Buffer.from(fleet.gatewayRequests[0]?.parameters.get('q') ?? '', 'base64url');
+    // The last byte is the limit of the range of index entries.
+    assert.equal(query.at(-1), 25);
+  });
+
   it('refuses an expired answer', async (context) => {
     const fleet = new PrivateFleet();
     const client = await fleet.openPrivateClient(context, { retryDurationMs: 0 });
@@ -201,6 +248,24 @@ describe('a private client with frozen time', () => {
 
     const paths = fleet.requests.map(({ path }) => path).filter((path) => path !== '/v1/time');
     assert.match(paths[0] ?? '', /^\/v1\/relay\//);
+  });
+
+  it('makes no mirror both a relay and a gateway when it races two', async (context) => {
+    const fleet = new PrivateFleet([{}, {}]);
+    const key = Buffer.from(GATEWAY_KEY).toString('base64');
+    const gateways = Object.fromEntries(
+      fleet.config.mirrors.map(({ id }) => [id, { operator: id, key }]),
+    );
+    fleet.config = { ...fleet.config, format: 2, gateways };
+    const parameters = { coldWidth: 2, raceWidth: 2 };
+    const client = await fleet.openPrivateClient(context, {
+      clock: freezeTime(context),
+      parameters,
+    });
+
+    await client.lookupCompanies(['shop.example']);
+
+    assert.equal(fleet.requests.filter(({ path }) => path.startsWith('/v1/relay/')).length, 1);
   });
 
   it('names a forging gateway, and never asks it again', async (context) => {

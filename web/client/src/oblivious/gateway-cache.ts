@@ -5,6 +5,7 @@ const HINT_KEY = 'gateways';
 const MAX_RELAY_COUNT = 8;
 
 export interface Gateway extends NodeEntry {
+  readonly operator: string;
   /** The directory's `gateway_key`. */
   readonly key: string;
 }
@@ -27,7 +28,12 @@ export class GatewayCache {
   ) {}
 
   static async load(hints: HintStore): Promise<GatewayCache> {
-    return new GatewayCache(hints, (await hints.loadHint<RelayEntry[]>(HINT_KEY)) ?? []);
+    const entries = (await hints.loadHint<RelayEntry[]>(HINT_KEY)) ?? [];
+    // Release 0.6.0 stored gateways without their operators.
+    return new GatewayCache(
+      hints,
+      entries.filter(({ gateways }) => gateways.every(({ operator }) => operator)),
+    );
   }
 
   /** A later key epoch may follow the theft of the key that signed an entry. */

@@ -10,7 +10,15 @@ import { GATEWAY_COUNT, rankGateways } from './gateway-ranking.js';
 
 type SignedEntry = NodeAddress & Record<string, unknown>;
 
-/** Returns undefined if `configured` lacks the relay or a gateway for it. An operator in `directory` is newer. */
+/** An operator in the directory is newer than one in `configured`. */
+export function findOperator(
+  mirror: NodeEntry,
+  configured: ClientConfig['gateways'],
+): string | undefined {
+  return mirror.operator ?? findConfigured(mirror, configured)?.operator;
+}
+
+/** Returns undefined if `configured` lacks the relay or a gateway for it. */
 export function findConfiguredGateways(
   relay: NodeEntry,
   directory: NodeDirectory,
@@ -18,15 +26,13 @@ export function findConfiguredGateways(
   day: number,
   keyEpoch: bigint,
 ): RelayEntry | undefined {
-  const findGateway = ({ id }: NodeEntry) =>
-    configured && Object.hasOwn(configured, id) ? configured[id] : undefined;
-  const own = findGateway(relay);
-  if (!own) return undefined;
-  const operator = relay.operator ?? own.operator;
+  const operator = findOperator(relay, configured);
+  if (operator === undefined || !findConfigured(relay, configured)) return undefined;
   const usable = rankKnownMirrors(relay, directory, day).flatMap((mirror) => {
-    const gateway = findGateway(mirror);
-    return gateway && (mirror.operator ?? gateway.operator) !== operator
-      ? [{ ...mirror, key: gateway.key }]
+    const key = findConfigured(mirror, configured)?.key;
+    const gatewayOperator = findOperator(mirror, configured) ?? operator;
+    return key !== undefined && gatewayOperator !== operator
+      ? [{ ...mirror, operator: gatewayOperator, key }]
       : [];
   });
   if (usable.length === 0) return undefined;
@@ -39,23 +45,25 @@ export function findConfiguredGateways(
   };
 }
 
-/** A client that knows few mirrors may have an old list, so it reads the directory's first page instead. */
-export function createGatewayQuery(relay: NodeEntry, directory: NodeDirectory, day: number): Query {
+/** If the known mirrors are few or yield no gateway, their list may be old, so the last query is for the directory's first page. */
+export function createGatewayQueries(
+  relay: NodeEntry,
+  directory: NodeDirectory,
+  day: number,
+): Query[] {
   const partitionHash = hashPartitionKey('mirror');
   const createEntryRange = ({ region, id }: NodeAddress) => {
     const key = utf8ToBytes(`${region}/${id}`);
     return { partitionHash, low: key, high: key, limit: 1 };
   };
   const ranked = rankKnownMirrors(relay, directory, day);
-  return new Query([
-    createEntryRange(relay),
-    ...(ranked.length < GATEWAY_COUNT
-      ? [createPrefixRange(partitionHash, '', MAX_RECORD_COUNT - 1)]
-      : ranked.map(createEntryRange)),
-  ]);
+  return [
+    ...(ranked.length < GATEWAY_COUNT ? [] : [ranked.map(createEntryRange)]),
+    [createPrefixRange(partitionHash, '', MAX_RECORD_COUNT - 1)],
+  ].map((ranges) => new Query([createEntryRange(relay), ...ranges]));
 }
 
-/** @throws TransportError if `answer` gives `relay` no online gateway of another operator */
+/** @throws TransportError if `answer` does not list `relay` as a relay */
 export function selectGateways(
   relay: NodeEntry,
   { root, results }: Pick<AuthenticAnswer, 'root' | 'results'>,
@@ -77,15 +85,28 @@ export function selectGateways(
       typeof key === 'string' &&
       entry['status'] === 'online' &&
       !entry['shield'] &&
+      typeof entry['operator'] === 'string' &&
       entry['operator'] !== operator
-        ? [{ id, url, region, weight, role: 'mirror', status: 'online', key }]
+        ? [
+            {
+              id,
+              url,
+              region,
+              weight,
+              role: 'mirror',
+              status: 'online',
+              operator: entry['operator'],
+              key,
+            },
+          ]
         : [],
   );
   const gateways = shuffleGateways(relay, rankGateways(relay, usable, day));
-  if (gateways.length === 0) {
-    throw new TransportError('unreachable', 'this relay has no online gateway of another operator');
-  }
   return { relayUrl: relay.url, operator, day, keyEpoch: String(root.keyEpoch), gateways };
+}
+
+function findConfigured({ id }: NodeEntry, configured: ClientConfig['gateways']) {
+  return configured && Object.hasOwn(configured, id) ? configured[id] : undefined;
 }
 
 function rankKnownMirrors(relay: NodeEntry, directory: NodeDirectory, day: number): NodeEntry[] {

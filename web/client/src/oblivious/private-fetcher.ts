@@ -1,6 +1,6 @@
 import { base64, base64urlnopad } from '@scure/base';
 import type { ClientConfig } from '../config.js';
-import { GatewayError, getErrorMessage, TransportError } from '../errors.js';
+import { ClockError, GatewayError, getErrorMessage, TransportError } from '../errors.js';
 import { convertStatus, type NodeResponse } from '../network/node-connection.js';
 import {
   type AcceptedAnswer,
@@ -14,16 +14,32 @@ import type { PolicyParameters } from '../policy/policy-parameters.js';
 import type { Query } from '../protocol/query.js';
 import { UnknownEpochError, VerificationError } from '../protocol/verification-error.js';
 import { MAX_ROOT_AGE_MS } from '../protocol/verifier.js';
-import { classifyFailure, isAttemptError } from '../selection/attempt-error.js';
+import { type AttemptError, classifyFailure, isAttemptError } from '../selection/attempt-error.js';
 import type { Attempt, Searcher } from '../selection/searcher.js';
 import type { Gateway, GatewayCache, RelayEntry } from './gateway-cache.js';
 import { computeDay } from './gateway-ranking.js';
-import { createGatewayQuery, findConfiguredGateways, selectGateways } from './gateway-reader.js';
+import {
+  createGatewayQueries,
+  findConfiguredGateways,
+  findOperator,
+  selectGateways,
+} from './gateway-reader.js';
+import type { PairSelector } from './pair-selector.js';
 
 /** 4 MiB, the nonce and the tag. */
 const MAX_RESPONSE_BYTES = (4 << 20) + 32;
+/** This many reviews of the largest size fit a response, beside a score, redirect records and the proof. */
+export const MAX_PRIVATE_FILTERED_LIMIT = 25;
 /** A gateway that is a version behind has usually caught up by the second request. */
 const MAX_REQUEST_COUNT = 2;
+/** A search that has asked this many relays, or all, reads the directory at the origin: the known ones may be gone. */
+const MIN_RELAYS_BEFORE_REFRESH = 8;
+
+/** What an attempt has learned about a failure. */
+interface FailureScope {
+  /** Whether another gateway could do better. */
+  isPairSpecific: boolean;
+}
 
 /** What a private client loads when it opens. */
 export interface PrivateResources {
@@ -35,7 +51,7 @@ export interface PrivateFetcherOptions extends PrivateResources {
   readonly configuredGateways: ClientConfig['gateways'];
   readonly searcher: Searcher;
   readonly getDirectory: () => NodeDirectory;
-  /** Starts a refresh from `source` if one is due. */
+  /** Starts a refresh from `source`, at most once a minute. */
   readonly refreshDirectory: (source: NodeEntry) => void;
 }
 
@@ -63,7 +79,8 @@ export function createInnerRequest(query: Query, relayOperator: string): Request
  *
  * What a response decrypts to is the gateway's doing, so the relay keeps its standing and gets
  * another gateway. Any other failure counts against both. A relay that could fail its gateways at
- * no cost would steer clients to its own.
+ * no cost would steer clients to its own. Yet while a relay responds and has untried gateways, the
+ * search does not end.
  */
 export class PrivateFetcher {
   /** The relays whose gateways must come from the signed directory, because the configuration may be outdated. */
@@ -71,62 +88,118 @@ export class PrivateFetcher {
 
   constructor(private readonly options: PrivateFetcherOptions) {}
 
-  /** @returns undefined if a concurrent lookup has overtaken the answer */
-  async runAttempt(context: QueryContext, attempt: Attempt): Promise<AcceptedAnswer | undefined> {
-    const { cache, searcher } = this.options;
-    const entry = await this.#findGateways(context, attempt);
-    const gateway = searcher.selectHealthiest(entry.gateways);
+  /**
+   * @param pairs shared by all attempts of one search
+   * @returns undefined if a concurrent lookup has overtaken the answer
+   */
+  async runAttempt(
+    context: QueryContext,
+    attempt: Attempt,
+    pairs: PairSelector,
+  ): Promise<AcceptedAnswer | undefined> {
+    const { searcher } = this.options;
+    const entry = await this.#findGateways(context, attempt, pairs);
+    const scope = { isPairSpecific: false };
+    const gateway = pairs.acquirePair(
+      entry,
+      (candidates) => searcher.selectHealthiest(candidates),
+      context.clock().monotonicMs,
+    );
     try {
-      return await this.#fetchAnswer(context, attempt, entry, gateway);
+      return await this.#fetchAnswer(context, attempt, entry, gateway, scope);
     } catch (error) {
+      if (error instanceof ClockError) throw error;
+      const hasUntriedGateway = pairs.recordFailure(entry, gateway, scope.isPairSpecific);
       if (!isAttemptError(error) || attempt.connection.isCancelled) throw error;
-      if (error instanceof GatewayError) {
-        searcher.recordIndirectFailure(gateway, classifyFailure(error.fault));
-        cache.demoteGateway(entry, gateway);
-      } else if (error.reason !== 'clock' && !isTemporary(classifyFailure(error))) {
-        searcher.recordIndirectFailure(gateway, classifyFailure(error));
-        // The gateway may have left the directory.
-        cache.removeEntry(entry.relayUrl);
-        this.#failedRelayUrls.add(entry.relayUrl);
+      this.#recordFailure(entry, gateway, error, hasUntriedGateway);
+      const failure = classifyFailure(error);
+      if (
+        hasUntriedGateway &&
+        scope.isPairSpecific &&
+        (error instanceof TransportError || error instanceof VerificationError) &&
+        (failure.kind === 'unreachable' || failure.kind === 'rejected')
+      ) {
+        // The relay keeps its penalty, but the search regards the failure as temporary.
+        searcher.recordIndirectFailure(attempt.node, failure);
+        throw new GatewayError(gateway.id, error);
       }
       throw error;
+    } finally {
+      pairs.releasePair(entry, gateway, context.clock().monotonicMs);
     }
   }
 
-  async #findGateways(context: QueryContext, attempt: Attempt): Promise<RelayEntry> {
+  #recordFailure(
+    entry: RelayEntry,
+    gateway: Gateway,
+    error: AttemptError,
+    hasUntriedGateway: boolean,
+  ): void {
+    const { cache, searcher } = this.options;
+    if (error instanceof GatewayError)
+      searcher.recordIndirectFailure(gateway, classifyFailure(error.fault));
+    const failure = classifyFailure(error);
+    if (!isTemporary(failure)) searcher.recordIndirectFailure(gateway, failure);
+    if (isTemporary(failure) && hasUntriedGateway) {
+      // The relay's refusal may be the gateway's too, which admission control sends before decryption.
+      cache.demoteGateway(entry, gateway);
+    } else {
+      // The gateway may have left the directory, or another may have joined it.
+      cache.removeEntry(entry.relayUrl);
+      this.#failedRelayUrls.add(entry.relayUrl);
+    }
+  }
+
+  async #findGateways(
+    context: QueryContext,
+    attempt: Attempt,
+    pairs: PairSelector,
+  ): Promise<RelayEntry> {
     const { cache, configuredGateways, getDirectory, refreshDirectory } = this.options;
     const { time, trustStore } = context;
     const { node: relay } = attempt;
     if (relay.role === 'origin') {
-      // The known mirrors have failed, and may all be gone.
-      refreshDirectory(relay);
+      const relayCount = pairs.countRelays();
+      if (relayCount >= MIN_RELAYS_BEFORE_REFRESH || relayCount >= getDirectory().mirrors.length)
+        refreshDirectory(relay);
       throw new TransportError('unreachable', 'an origin node relays no private lookups');
     }
+    pairs.checkRelay(
+      relay.url,
+      findOperator(relay, configuredGateways),
+      context.clock().monotonicMs,
+    );
     const day = computeDay(time.estimateNow());
     const { keyEpoch } = trustStore.verifier.trustRoot;
     const cached = cache.findEntry(relay.url, day, keyEpoch);
     if (cached) return cached;
-    const configured = this.#failedRelayUrls.has(relay.url) ? undefined : configuredGateways;
-    const entry =
-      findConfiguredGateways(relay, getDirectory(), configured, day, keyEpoch) ??
-      (await this.#readGateways(context, attempt, day));
+    let entry = this.#failedRelayUrls.has(relay.url)
+      ? pairs.findSignedEntry(relay.url)
+      : findConfiguredGateways(relay, getDirectory(), configuredGateways, day, keyEpoch);
+    if (!entry || BigInt(entry.keyEpoch) < keyEpoch) {
+      entry = await this.#readGateways(context, attempt, day);
+      pairs.putSignedEntry(entry);
+    }
     cache.putEntry(entry);
     return entry;
   }
 
   async #readGateways(context: QueryContext, attempt: Attempt, day: number): Promise<RelayEntry> {
     const { node: relay, connection } = attempt;
-    const query = createGatewayQuery(relay, this.options.getDirectory(), day);
-    const directoryContext: QueryContext = { ...context, query, tree: 'directory' };
-    const parameters = { q: base64urlnopad.encode(query.toBytes()) };
-    const sent = context.clock();
-    const response = await connection.fetchResponse('/v1/directory', parameters, query.sizeCap);
-    const verified = await verifyResponse(directoryContext, attempt, response, sent);
-    // Entries rarely change, so a root that looks fresh does not wait for a time proof. The lookup's answer does.
-    if (context.time.estimateAgeMs(verified.answer.root.timestamp) > MAX_ROOT_AGE_MS) {
-      await acceptResponse(directoryContext, attempt, verified, 0n);
+    for (const query of createGatewayQueries(relay, this.options.getDirectory(), day)) {
+      const directoryContext: QueryContext = { ...context, query, tree: 'directory' };
+      const parameters = { q: base64urlnopad.encode(query.toBytes()) };
+      const sent = context.clock();
+      const response = await connection.fetchResponse('/v1/directory', parameters, query.sizeCap);
+      const verified = await verifyResponse(directoryContext, attempt, response, sent);
+      // Entries rarely change, so a root that looks fresh does not wait for a time proof. The lookup's answer does.
+      if (context.time.estimateAgeMs(verified.answer.root.timestamp) > MAX_ROOT_AGE_MS) {
+        await acceptResponse(directoryContext, attempt, verified, 0n);
+      }
+      const entry = selectGateways(relay, verified.answer, day);
+      if (entry.gateways.length > 0) return entry;
     }
-    return selectGateways(relay, verified.answer, day);
+    throw new TransportError('unreachable', 'this relay has no online gateway of another operator');
   }
 
   async #fetchAnswer(
@@ -134,6 +207,7 @@ export class PrivateFetcher {
     attempt: Attempt,
     entry: RelayEntry,
     gateway: Gateway,
+    scope: FailureScope,
   ): Promise<AcceptedAnswer | undefined> {
     // The relay supplies trust roots, so only the answer's own defects are the gateway's.
     const blameGateway = (error: unknown) =>
@@ -142,9 +216,8 @@ export class PrivateFetcher {
         : error;
     for (let count = 1; ; count++) {
       const requestedVersion = context.trustStore.verifier.floor?.version ?? 0n;
-      const request = createInnerRequest(context.query, entry.operator);
       const sent = context.clock();
-      const response = await this.#exchangeMessages(attempt, gateway, request);
+      const response = await this.#exchangeMessages(attempt, entry, gateway, context.query, scope);
       const verified = await verifyResponse(
         context,
         attempt,
@@ -173,10 +246,13 @@ export class PrivateFetcher {
   /** Returns the relay's headers with the gateway's answer. */
   async #exchangeMessages(
     { connection }: Attempt,
+    entry: RelayEntry,
     gateway: Gateway,
-    request: Request,
+    query: Query,
+    scope: FailureScope,
   ): Promise<NodeResponse> {
     const { sealRequest } = this.options.encapsulation;
+    const request = createInnerRequest(query, entry.operator);
     let outer, inner;
     try {
       const exchange = await sealRequest(base64.decode(gateway.key), request, MAX_RESPONSE_BYTES);
@@ -186,8 +262,10 @@ export class PrivateFetcher {
         exchange.request,
         MAX_RESPONSE_BYTES,
       );
+      scope.isPairSpecific = true;
       inner = await exchange.openResponse(outer.body);
     } catch (error) {
+      scope.isPairSpecific ||= error instanceof TransportError && error.status > 0;
       if (error instanceof TransportError && error.reason !== 'behind') throw error;
       throw new TransportError(
         'unreachable',
@@ -197,6 +275,7 @@ export class PrivateFetcher {
     if (inner.status === 200) return { ...outer, body: new Uint8Array(await inner.arrayBuffer()) };
     const refusal = convertStatus(inner);
     // Every gateway would refuse an answer that is too large, so that must not prolong the search.
+    scope.isPairSpecific = query.sizeCap <= MAX_RESPONSE_BYTES;
     throw isTemporary(classifyFailure(refusal)) ? new GatewayError(gateway.id, refusal) : refusal;
   }
 }

@@ -7,8 +7,10 @@ export interface Failure {
    * - `rejected`: an unacceptable answer that an honest node can send, such as an expired one.
    * - `forged`: an answer that no honest node can send.
    * - `unjudged`: an authentic answer whose age the client cannot judge.
+   * - `deferred`: no request was sent, because a private search has no permitted pair for this relay.
    */
-  readonly kind: 'unreachable' | 'busy' | 'behind' | 'rejected' | 'forged' | 'unjudged';
+  readonly kind:
+    'unreachable' | 'busy' | 'behind' | 'rejected' | 'forged' | 'unjudged' | 'deferred';
   /** The response's `Retry-After`, or 0. */
   readonly retryAfterMillis: number;
 }
@@ -17,7 +19,7 @@ export function createFailure(kind: Failure['kind']): Failure {
   return { kind, retryAfterMillis: 0 };
 }
 
-/** Whether the node says that it will serve soon. */
+/** Whether the node is expected to serve soon. */
 export function isTemporary({ kind }: Failure): boolean {
-  return kind === 'busy' || kind === 'behind';
+  return kind === 'busy' || kind === 'behind' || kind === 'deferred';
 }

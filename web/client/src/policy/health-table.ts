@@ -142,6 +142,14 @@ export class HealthTable {
     if (kind === 'rejected' || kind === 'forged') this.#removePreferred(node);
   }
 
+  /** Delays the next attempt for a round. Nothing was sent, so the node's health is unchanged. */
+  recordDeferral(node: NodeEntry): void {
+    const { budget, nowMillis, parameters } = this.context;
+    budget.recordConnectionEnd(node);
+    const health = this.#getOrAddHealth(node.url);
+    health.eligibleMillis = Math.max(health.eligibleMillis, nowMillis + parameters.roundMillis);
+  }
+
   /** A silent node is always cancelled before its timeout, so this is how the table learns of it. */
   recordLateAttempt(node: NodeEntry): void {
     const { parameters } = this.context;

@@ -202,6 +202,10 @@ export class PolicyContext {
       firstFailedMillis,
       failedMillis: this.nowMillis,
     });
+    if (failure.kind === 'deferred') {
+      this.table.recordDeferral(node);
+      return;
+    }
     this.table.recordConnection(node, failure.kind !== 'unreachable');
     // A node that cannot get the time signed may still serve lookups.
     if (search.isLookup || failure.kind === 'forged')

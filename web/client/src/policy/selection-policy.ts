@@ -456,7 +456,7 @@ export class SelectionPolicy {
     if (attempt.verified) search.endAcceptance(nowMillis);
     if (directory.isOrigin(node)) {
       if (isRefusal) this.#origins.recordRefusal(isBusy);
-    } else if (!hasTimedOut) {
+    } else if (!hasTimedOut && failure.kind !== 'deferred') {
       search.responderRegion ??= node.region;
       // The first to respond serves as a prior, so that the race is not repeated.
       latency.homeRegion ??= search.responderRegion;

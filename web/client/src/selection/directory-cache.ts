@@ -118,9 +118,14 @@ export class DirectoryCache {
   /**
    * Reads only from `source`, which has just answered a lookup, and at most once a minute.
    *
+   * @param isForced makes the refresh of the next page due
    * @returns whether a refresh was due
    */
-  async refreshIfDue(homeRegion: string | undefined, source: NodeEntry): Promise<boolean> {
+  async refreshIfDue(
+    homeRegion: string | undefined,
+    source: NodeEntry,
+    isForced = false,
+  ): Promise<boolean> {
     const { clock } = this;
     const { cursor = '', fullRefreshedAt, nodes, regionRefreshedAt } = this.#state;
     const isEmpty =
@@ -128,7 +133,7 @@ export class DirectoryCache {
       !nodes.some(({ role, isShield }) => role === 'mirror' && !isShield);
     const isRegionDue =
       homeRegion && !isWithinInterval(clock, regionRefreshedAt, REGION_REFRESH_MS);
-    const isPageDue = !isWithinInterval(clock, fullRefreshedAt, PAGE_REFRESH_MS);
+    const isPageDue = isForced || !isWithinInterval(clock, fullRefreshedAt, PAGE_REFRESH_MS);
     if (!(isEmpty || isRegionDue || isPageDue) || clock().monotonicMs < this.#nextRefreshMs) {
       return false;
     }

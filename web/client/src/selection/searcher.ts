@@ -1,6 +1,12 @@
-import { type AttemptFailure, GatewayError, LookupError, TransportError } from '../errors.js';
+import {
+  type AttemptFailure,
+  DeferralError,
+  GatewayError,
+  LookupError,
+  TransportError,
+} from '../errors.js';
 import { type FetchFunction, NodeConnection } from '../network/node-connection.js';
-import type { Failure } from '../policy/failure.js';
+import { createFailure, type Failure } from '../policy/failure.js';
 import type { NodeDirectory, NodeEntry } from '../policy/node-directory.js';
 import type { SearchAction } from '../policy/policy-action.js';
 import type { PolicyEvent, ProbeEvent } from '../policy/policy-event.js';
@@ -295,6 +301,11 @@ export class Searcher {
       accepted = await search.task(attempt);
     } catch (error) {
       if (signal.aborted) return;
+      if (error instanceof DeferralError) {
+        attemptsByUrl.delete(node.url);
+        this.#dispatchEvent({ type: 'Failed', searchId, node, failure: createFailure('deferred') });
+        return;
+      }
       if (!isAttemptError(error)) throw error;
       this.#reportFailure(search, node, error);
       this.#dispatchEvent({ type: 'Failed', searchId, node, failure: classifyFailure(error) });

@@ -99,6 +99,12 @@ final class DirectoryMaintenance {
         });
     }
 
+    /** Like {@link #refreshIfDue}, also if the last refresh is recent. */
+    void forceRefresh(NodeAddress source) {
+        cache.expirePage();
+        refreshIfDue(source);
+    }
+
     /** Waits for the tasks that a short-lived process would otherwise never complete. */
     void awaitTasks(Duration refreshTimeout) {
         long startNanos = System.nanoTime();

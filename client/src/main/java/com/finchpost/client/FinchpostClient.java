@@ -143,7 +143,7 @@ public final class FinchpostClient implements Closeable {
                         hints,
                         options.network.config().gateways(),
                         directoryCache::getDirectory,
-                        maintenance::refreshIfDue)
+                        maintenance::forceRefresh)
                 : null;
         logFetcher = new LogProofFetcher(options.network.config(), transport, options.usesPrivateLookups);
         auditor = new RootAuditor(
@@ -184,7 +184,7 @@ public final class FinchpostClient implements Closeable {
      */
     public CompletableFuture<FilteredPage> lookupFiltered(
             String company, ReviewFilter filter, int reviewCount, @Nullable Bytes cursor) {
-        FilteredLookup lookup = new FilteredLookup(company, filter, reviewCount, cursor);
+        FilteredLookup lookup = new FilteredLookup(company, filter, limitReviewCount(filter, reviewCount), cursor);
         return startQueries(lookup::fetchPage);
     }
 
@@ -210,7 +210,8 @@ public final class FinchpostClient implements Closeable {
             int reviewCount,
             @Nullable Bytes cursor,
             Map<String, String> knownRedirects) {
-        AddressLookup lookup = new AddressLookup(List.of(address), filter, reviewCount, cursor, knownRedirects);
+        AddressLookup lookup = new AddressLookup(
+                List.of(address), filter, limitReviewCount(filter, reviewCount), cursor, knownRedirects);
         return startQueries(queries -> lookup.fetchPages(queries).getFirst());
     }
 
@@ -287,6 +288,15 @@ public final class FinchpostClient implements Closeable {
                 Thread.currentThread().interrupt();
             }
         }
+    }
+
+    /** Shortens a private, filtered page, which has no byte budget. An invalid count is left for the lookup to reject. */
+    private int limitReviewCount(@Nullable ReviewFilter filter, int reviewCount) {
+        boolean isLimited = privateFetcher != null
+                && filter != null
+                && !filter.equals(ReviewFilter.ALL)
+                && reviewCount <= FilteredLookup.MAX_REVIEW_COUNT;
+        return isLimited ? Math.min(reviewCount, PrivateFetcher.MAX_FILTERED_REVIEW_COUNT) : reviewCount;
     }
 
     private <T> CompletableFuture<T> startSearch(TreeId tree, Query query, Function<QueryResult, T> converter) {

@@ -1,6 +1,7 @@
 package com.finchpost.client;
 
 import com.finchpost.client.fetch.NodeFetcher;
+import com.finchpost.client.oblivious.PairSelector;
 import com.finchpost.client.oblivious.PrivateFetcher;
 import com.finchpost.client.selection.AttemptException;
 import com.finchpost.client.selection.SearchTask;
@@ -38,6 +39,7 @@ final class QueryTask implements SearchTask<QueryTask.Outcome>, AutoCloseable {
     private final TreeId tree;
     private final Query query;
     private final Predicate<QueryResult> isFinal;
+    private final PairSelector pairs = new PairSelector();
     private final ReentrantLock commitLock = new ReentrantLock();
 
     // Guarded by commitLock.
@@ -72,7 +74,7 @@ final class QueryTask implements SearchTask<QueryTask.Outcome>, AutoCloseable {
     public Optional<Accepted<Outcome>> runAttempt(Attempt attempt)
             throws AttemptException, IOException, InterruptedException {
         return privateFetcher != null && tree == TreeId.DATA
-                ? privateFetcher.runAttempt(attempt, query, pending -> acceptAnswer(attempt, pending))
+                ? privateFetcher.runAttempt(attempt, pairs, query, pending -> acceptAnswer(attempt, pending))
                 : acceptAnswer(
                         attempt, time.fetchAnswer(attempt.getNode(), tree, query, attempt.getTimeout(), attempt));
     }

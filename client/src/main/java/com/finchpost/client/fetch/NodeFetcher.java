@@ -178,14 +178,6 @@ public final class NodeFetcher {
                 null);
     }
 
-    /** Returns a response of status 200, unverified. */
-    public HttpResponse fetchSuccess(HttpRequest request)
-            throws VerificationException, AttemptException, InterruptedException {
-        HttpResponse response = sendRequest(request);
-        var _ = requireBody(response);
-        return response;
-    }
-
     /** Returns a verified proof of the nonce of {@code timeRequest}. */
     public TimeProof fetchTime(NodeAddress node, TimeRequest timeRequest, boolean closesConnection, Duration timeout)
             throws AttemptException, InterruptedException {
@@ -351,7 +343,8 @@ public final class NodeFetcher {
                 .withTimeout(timeout)));
     }
 
-    private HttpResponse sendRequest(HttpRequest request)
+    /** Returns the response, whatever its status. */
+    public HttpResponse sendRequest(HttpRequest request)
             throws VerificationException, AttemptException, InterruptedException {
         try {
             return transport.fetchResponse(request);

@@ -13,7 +13,7 @@ final class GatewayCache {
     private static final int MAX_RELAY_COUNT = 8;
 
     /** A gateway and its {@code gateway_key}. */
-    record Gateway(NodeAddress address, String key) {}
+    record Gateway(NodeAddress address, String operator, String key) {}
 
     /** One relay's gateways on {@code day}, in this client's order, as signed in {@code keyEpoch}. */
     record RelayEntry(String relayUrl, String operator, long day, long keyEpoch, List<Gateway> gateways) {}

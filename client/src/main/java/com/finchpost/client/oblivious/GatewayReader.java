@@ -29,40 +29,64 @@ import org.jspecify.annotations.Nullable;
 
 /** Finds a relay's gateways in the configuration, or in signed entries. The client names those, so the relay cannot add any. */
 final class GatewayReader {
+    private static final KeyRange FIRST_PAGE =
+            KeyRange.ofPrefix(DirectoryEntry.MIRROR_PARTITION, "", Limits.MAX_QUERY_RECORDS - 1);
+
     private GatewayReader() {}
 
-    /** Returns null if {@code configured} lacks the relay or a gateway for it. An operator in {@code directory} is newer. */
+    /** An operator in {@code directory} is newer than one in {@code configured}. */
+    static @Nullable String findOperator(
+            NodeAddress mirror, NodeDirectory directory, Map<String, ConfiguredGateway> configured) {
+        ConfiguredGateway gateway = configured.get(mirror.id());
+        return directory.getOperatorsByUrl().getOrDefault(mirror.url(), gateway == null ? null : gateway.operator());
+    }
+
+    /** Returns null if {@code configured} lacks the relay or a gateway for it. */
     static @Nullable RelayEntry findConfiguredGateways(
             NodeAddress relay,
             NodeDirectory directory,
             Map<String, ConfiguredGateway> configured,
             long day,
             long keyEpoch) {
-        ConfiguredGateway own = configured.get(relay.id());
-        if (own == null) {
+        String operator = findOperator(relay, directory, configured);
+        if (operator == null || !configured.containsKey(relay.id())) {
             return null;
         }
-        Map<String, String> operatorsByUrl = directory.getOperatorsByUrl();
-        String operator = operatorsByUrl.getOrDefault(relay.url(), own.operator());
         List<Gateway> gateways = new ArrayList<>();
         for (NodeAddress mirror : rankKnownMirrors(relay, directory, day)) {
             ConfiguredGateway gateway = configured.get(mirror.id());
-            if (gateway != null && !operator.equals(operatorsByUrl.getOrDefault(mirror.url(), gateway.operator()))) {
-                gateways.add(new Gateway(mirror, gateway.key()));
+            String gatewayOperator = findOperator(mirror, directory, configured);
+            if (gateway != null && gatewayOperator != null && !gatewayOperator.equals(operator)) {
+                gateways.add(new Gateway(mirror, gatewayOperator, gateway.key()));
             }
         }
         return gateways.isEmpty() ? null : createEntry(relay, operator, day, keyEpoch, gateways);
     }
 
+    /** If the known mirrors are few or yield no gateway, their list may be old, so this reads the directory's first page. */
     static RelayEntry readGateways(Attempt attempt, NodeDirectory directory, TimeSynchronizer time, long day)
             throws AttemptException, InterruptedException {
         NodeAddress relay = attempt.getNode();
-        PendingAnswer pending = time.fetchAnswer(
-                relay,
-                TreeId.DIRECTORY,
-                createQuery(relay, rankKnownMirrors(relay, directory, day)),
-                attempt.getTimeout(),
-                attempt);
+        List<NodeAddress> ranked = rankKnownMirrors(relay, directory, day);
+        RelayEntry entry = ranked.size() < GatewayRanking.GATEWAY_COUNT
+                ? null
+                : readEntries(attempt, ranked.stream().map(GatewayReader::createEntryRange), time, day);
+        if (entry == null || entry.gateways().isEmpty()) {
+            entry = readEntries(attempt, Stream.of(FIRST_PAGE), time, day);
+        }
+        if (entry.gateways().isEmpty()) {
+            throw AttemptException.ofUnavailable("this relay has no online gateway of another operator");
+        }
+        return entry;
+    }
+
+    private static RelayEntry readEntries(
+            Attempt attempt, Stream<KeyRange> gatewayRanges, TimeSynchronizer time, long day)
+            throws AttemptException, InterruptedException {
+        NodeAddress relay = attempt.getNode();
+        var query = new Query(
+                Stream.concat(Stream.of(createEntryRange(relay)), gatewayRanges).toList());
+        PendingAnswer pending = time.fetchAnswer(relay, TreeId.DIRECTORY, query, attempt.getTimeout(), attempt);
         VerifiedAnswer answer = pending.getAnswer();
         // Entries rarely change, so a root that looks fresh does not wait for a time proof. The lookup's answer does.
         if (time.estimateAgeMillis(answer.root()) > Limits.MAX_ROOT_AGE_MILLIS) {
@@ -83,15 +107,6 @@ final class GatewayReader {
         return GatewayRanking.rankGateways(relay, active, day);
     }
 
-    /** A client that knows few mirrors may have an old list, so it reads the directory's first page instead. */
-    private static Query createQuery(NodeAddress relay, List<NodeAddress> ranked) {
-        Stream<KeyRange> gatewayRanges = ranked.size() < GatewayRanking.GATEWAY_COUNT
-                ? Stream.of(KeyRange.ofPrefix(DirectoryEntry.MIRROR_PARTITION, "", Limits.MAX_QUERY_RECORDS - 1))
-                : ranked.stream().map(GatewayReader::createEntryRange);
-        return new Query(
-                Stream.concat(Stream.of(createEntryRange(relay)), gatewayRanges).toList());
-    }
-
     private static KeyRange createEntryRange(NodeAddress mirror) {
         return KeyRange.ofPoint(RecordKey.of("mirror", mirror.region() + "/" + mirror.id()));
     }
@@ -110,10 +125,7 @@ final class GatewayReader {
         List<Gateway> gateways = new ArrayList<>();
         for (NodeAddress address : GatewayRanking.rankGateways(relay, usable, day)) {
             DirectoryEntry entry = Objects.requireNonNull(entriesById.get(address.id()));
-            gateways.add(new Gateway(address, Objects.requireNonNull(entry.gatewayKey())));
-        }
-        if (gateways.isEmpty()) {
-            throw AttemptException.ofUnavailable("this relay has no online gateway of another operator");
+            gateways.add(new Gateway(address, entry.operator(), Objects.requireNonNull(entry.gatewayKey())));
         }
         return createEntry(relay, own.operator(), day, keyEpoch, gateways);
     }

@@ -19,15 +19,17 @@ public record Failure(Kind kind, long retryAfterMillis) {
         /** An answer that no honest node can send. */
         FORGED,
         /** An authentic answer whose age the client cannot judge. The node is not at fault. */
-        UNJUDGED
+        UNJUDGED,
+        /** No request was sent, because a private search has no permitted pair for this relay at present. */
+        DEFERRED
     }
 
     public static Failure of(Kind kind) {
         return new Failure(kind, 0);
     }
 
-    /** Returns whether the node says that it will serve soon. */
+    /** Returns whether the node is expected to serve soon. */
     public boolean isTemporary() {
-        return kind == Kind.BUSY || kind == Kind.BEHIND;
+        return kind == Kind.BUSY || kind == Kind.BEHIND || kind == Kind.DEFERRED;
     }
 }

@@ -140,13 +140,20 @@ final class HealthTable {
         extendPenalty(
                 node,
                 switch (failure.kind()) {
-                    case BUSY, BEHIND, UNJUDGED -> backoffMillis;
+                    case BUSY, BEHIND, UNJUDGED, DEFERRED -> backoffMillis;
                     case UNREACHABLE, REJECTED -> PENALTY_MILLIS;
                     case FORGED -> DEMOTION_MILLIS;
                 });
         if (failure.kind() == Kind.REJECTED || failure.kind() == Kind.FORGED) {
             preferredUrls.remove(node.url());
         }
+    }
+
+    /** Delays the next attempt for a round. Nothing was sent, so the node's health is unchanged. */
+    void recordDeferral(NodeAddress node) {
+        context.budget.recordConnectionEnd(node);
+        NodeHealth health = getOrAddHealth(node.url());
+        health.eligibleMillis = Math.max(health.eligibleMillis, context.nowMillis + context.parameters.roundMillis());
     }
 
     /** A silent node is always cancelled before its timeout, so this is how the table learns of it. */

@@ -191,6 +191,10 @@ final class PolicyContext {
         search.failuresByUrl.putLast(
                 node.url(),
                 new FailedNode(node, failure, search.countFailures(node) + 1, firstFailedMillis, nowMillis));
+        if (failure.kind() == Failure.Kind.DEFERRED) {
+            table.recordDeferral(node);
+            return;
+        }
         table.recordConnection(node, failure.kind() != Failure.Kind.UNREACHABLE);
         // A node that cannot get the time signed may still serve lookups.
         if (search.isLookup || failure.kind() == Failure.Kind.FORGED) {

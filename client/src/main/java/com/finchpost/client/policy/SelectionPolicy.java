@@ -474,7 +474,7 @@ public final class SelectionPolicy {
             if (isRefusal) {
                 origins.recordRefusal(isBusy);
             }
-        } else if (!hasTimedOut) {
+        } else if (!hasTimedOut && failure.kind() != Kind.DEFERRED) {
             search.recordResponder(attempt.node);
             if (latency.homeRegion == null) {
                 // The first to respond serves as a prior, so that the race is not repeated.

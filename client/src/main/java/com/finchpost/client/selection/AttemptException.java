@@ -51,6 +51,11 @@ public final class AttemptException extends Exception {
         return new AttemptException(message, null, Failure.of(Kind.BEHIND));
     }
 
+    public static AttemptException ofDeferral() {
+        return new AttemptException(
+                "this search has no permitted gateway for the relay", null, Failure.of(Kind.DEFERRED));
+    }
+
     /** The answer is authentic, but there is no time proof and {@code cause} rules out a fallback. */
     public static AttemptException ofClock(String cause) {
         return new AttemptException("no node gave a time proof, and " + cause, null, Failure.of(Kind.UNJUDGED));
@@ -63,7 +68,7 @@ public final class AttemptException extends Exception {
                 fault.getMessage() + " (from gateway " + gateway.id() + ")", fault.rejection, Failure.of(kind), fault);
     }
 
-    /** Returns what the gateway of a private lookup did wrong, if the relay is blameless. */
+    /** Returns what the gateway of a private lookup did wrong, if the relay may serve through another. */
     public @Nullable AttemptException getGatewayFault() {
         return (AttemptException) getCause();
     }

@@ -170,7 +170,8 @@ public final class Searcher {
         }
     }
 
-    private long readMillis() {
+    /** Returns the time on a clock that does not run backwards. */
+    public long readMillis() {
         return clock.readMonotonicMillis() + wallOffsetMillis;
     }
 
@@ -389,7 +390,9 @@ public final class Searcher {
             }
 
             private void recordFailure(AttemptException failure) {
-                reportFailure(node, failure);
+                if (failure.getFailure().kind() != Failure.Kind.DEFERRED) {
+                    reportFailure(node, failure);
+                }
                 dispatchEvent(new PolicyEvent.Failed(id, node, failure.getFailure()));
             }
         }

@@ -143,6 +143,11 @@ public final class DirectoryCache {
         return directory;
     }
 
+    /** Makes the refresh of the next page due. */
+    public synchronized void expirePage() {
+        pageDueAt = 0;
+    }
+
     /** Returns a refresh that is due, at most once a minute. */
     public synchronized Optional<Refresh> claimDueRefresh(@Nullable String region) {
         if (clock.readMonotonicMillis() < nextClaimMonotonicMillis) {

@@ -9,6 +9,8 @@ import com.finchpost.client.ClientBuilder;
 import com.finchpost.client.CompanyPage;
 import com.finchpost.client.FinchpostClient;
 import com.finchpost.client.NetworkProfile;
+import com.finchpost.client.oblivious.PrivateFetcher;
+import com.finchpost.client.policy.PolicyParameters;
 import com.finchpost.client.selection.AttemptException;
 import com.finchpost.client.selection.AttemptListener;
 import com.finchpost.client.selection.SearchFailedException;
@@ -44,6 +46,7 @@ import com.finchpost.server.NodeRuntime;
 import com.finchpost.server.Request;
 import com.finchpost.server.Response;
 import com.finchpost.transport.EventLoops;
+import com.google.common.collect.Lists;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.nio.file.Path;
@@ -52,6 +55,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -66,6 +70,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Records every request and response at every node of a real network while a client looks up privately. */
 @Tag("integration")
@@ -236,6 +241,56 @@ class PrivateLookupTest {
             }
             return !failures.isEmpty();
         });
+    }
+
+    /** The client knows one relay. Without the untried gateways, its second failure would end the search. */
+    @ParameterizedTest
+    @ValueSource(ints = {424, 429})
+    void lastGatewayOfARelayIsReached(int status) throws IOException {
+        Set<String> gatewayIds = ConcurrentHashMap.newKeySet();
+        faultsByRoute.put(RELAY_ROUTE, (request, honest) -> {
+            gatewayIds.add(request.getPathParameter("gateway"));
+            return gatewayIds.size() < 3 ? Response.ofText(status, "refused").toFuture() : honest.handle(request);
+        });
+        ClientConfig config = cluster.getClientConfig();
+        try (FinchpostClient client = createBuilder(
+                        config.withNodes(List.of(), config.mirrors().subList(0, 1)))
+                .parameters(PolicyParameters.DEFAULT.withValues(Map.of("unreachable_search_millis", 0)))
+                .build()) {
+            assertReviews(client.lookupCompany(DATASET.getCompany(0), 20).join(), 0);
+        }
+    }
+
+    @Test
+    void raceOfAllMirrorsMakesNoneBothRelayAndGateway() throws IOException {
+        try (FinchpostClient client = createBuilder()
+                .parameters(PolicyParameters.DEFAULT.withValues(
+                        Map.of("race_width", 4, "cold_width", 4, "attempt_timeout_millis", 60_000)))
+                .build()) {
+            faultsByRoute.put(RELAY_ROUTE, (_, _) -> new CompletableFuture<>());
+            var _ = client.lookupCompany(DATASET.getCompany(0), 0);
+            await().atMost(TIMEOUT).until(() -> listExchanges(RELAY_ROUTE).size() >= 2);
+
+            await().atMost(TIMEOUT).during(Duration.ofSeconds(1)).untilAsserted(() -> {
+                List<Exchange> relayed = listExchanges(RELAY_ROUTE);
+                assertThat(relayed)
+                        .map(Exchange::nodeId)
+                        .doesNotContainAnyElementsOf(Lists.transform(
+                                relayed, exchange -> exchange.request().getPathParameter("gateway")));
+            });
+        }
+    }
+
+    @Test
+    void filteredPageIsShortenedToFitAResponse() throws IOException {
+        try (FinchpostClient client = createBuilder().build()) {
+            CompanyPage page = client.lookupFiltered(DATASET.getCompany(0), new ReviewFilter(5, null), 50, null)
+                    .join()
+                    .page();
+
+            assertThat(page.reviews()).hasSize(PrivateFetcher.MAX_FILTERED_REVIEW_COUNT);
+            assertThat(page.cursor()).isNotNull();
+        }
     }
 
     @Test
