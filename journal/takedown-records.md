@@ -35,3 +35,8 @@ does not apply. `revert` links copies by id and value, unless over eight compani
 **Tests.** `TakedownModelTest` runs 150 shops through random merges, conversions, dumps, repeats and reverts, with takedowns that are refused for every reason except
 `DELETION_TOO_LARGE`, which shares their code. `OriginStateMachineTest.randomGuardedLogOfFormat5YieldsThePinnedManifest` has the manifest that the previous release computes
 for 3,000 random transactions.
+
+The first version did not carry a takedown that matched nothing under an alias over to the target, so `revert` restored the review there. The model had named an alias only for
+reviews that came from it; once it named any, it failed. `RevertTest.takedownUnderAnAliasStays` has that case. Four of eight further seeds then found duplicates after a
+revert: a review that a moderator had put back at an alias's target was restored at the alias too, and a merge into a removed company was undone in two lines, of which one
+could be refused. An edit at a target now counts at its aliases, and those two lines are one whenever one source has all the moved reviews.

@@ -12,6 +12,8 @@ import com.finchpost.protocol.write.Precondition;
 import com.finchpost.protocol.write.Transaction;
 import com.google.common.base.Strings;
 import com.google.common.base.Utf8;
+import com.google.common.collect.ImmutableMultiset;
+import com.google.common.collect.Lists;
 import java.io.IOException;
 import java.io.Reader;
 import java.io.UncheckedIOException;
@@ -21,7 +23,9 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -49,6 +53,9 @@ final class RevertOutput {
     /** The companies that a {@code delete_company} empties. Deleting each record would leave their takedown lifted. */
     private final Set<CompanyId> deletedCompanies = new HashSet<>();
 
+    /** Those of {@link #deletedCompanies} that no transaction has yet. */
+    private final Map<CompanyId, RevertPlan.LiftedTakedown> pendingTakedowns = new LinkedHashMap<>();
+
     /** The reversals of the next transaction. */
     private final List<Reversal> batch = new ArrayList<>();
 
@@ -74,6 +81,9 @@ final class RevertOutput {
         plan.listLiftedTakedowns().forEach(this::restoreTakedown);
         plan.visitReversals(this::addGroup);
         finishCompany();
+        pendingTakedowns
+                .values()
+                .forEach(takedown -> writeTransaction(Phase.COMPANY_TAKEDOWNS, null, listOperations(takedown)));
         for (Phase phase : Phase.values()) {
             if (Files.exists(getPhaseFile(phase))) {
                 try (Reader reader = Files.newBufferedReader(getPhaseFile(phase))) {
@@ -94,11 +104,16 @@ final class RevertOutput {
             return;
         }
         deletedCompanies.add(takedown.company());
+        pendingTakedowns.put(takedown.company(), takedown);
+    }
+
+    private static List<Operation> listOperations(RevertPlan.LiftedTakedown takedown) {
+        String name = takedown.company().toString();
         List<Operation> operations = new ArrayList<>(List.of(Operation.ofDeleteCompany(name)));
         if (takedown.finalRedirect() != null) {
             operations.add(Operation.ofPut(name, Redirect.KEY, takedown.finalRedirect()));
         }
-        writeTransaction(Phase.COMPANY_TAKEDOWNS, null, operations);
+        return operations;
     }
 
     private void addGroup(List<Reversal> group) {
@@ -170,6 +185,15 @@ final class RevertOutput {
                 operations.add(Operation.ofDelete(name, reversal.key()));
             }
             phase = phase == Phase.RECORDS ? getPhase(reversal) : phase;
+        }
+        // If this line moves back all that a deleted company gives back, neither may apply without the other.
+        for (var entry : ImmutableMultiset.copyOf(Lists.transform(batch, Reversal::company))
+                .entrySet()) {
+            RevertPlan.LiftedTakedown takedown = pendingTakedowns.get(entry.getElement());
+            if (takedown != null && takedown.movedCount() == entry.getCount()) {
+                pendingTakedowns.remove(takedown.company());
+                operations.addAll(listOperations(takedown));
+            }
         }
         // The ids were stored before, so their order is not this line's mistake.
         preconditions.add(

@@ -108,13 +108,14 @@ public final class TransactionGuards {
         if (!hasTakedownRecords) {
             return;
         }
+        var _ = recordMissedKeys(store);
         Set<RecordKey> takedowns = Set.copyOf(removals.listTakedowns());
         for (RecordKey key : removals.listDeletedReviews()) {
             if (moves.get().containsKey(key)) {
                 continue;
             }
             if (takedowns.contains(key)) {
-                Withdrawals.recordTakedown(store, key);
+                recordTakedown(store, key);
             } else if (guard.isStored(key)) {
                 Withdrawals.recordWithdrawal(store, key, null, version);
             }
@@ -134,17 +135,13 @@ public final class TransactionGuards {
      * @return the companies among them that have had records, and so are not misspelled, as keys with an empty sort key
      */
     public List<RecordKey> recordRefusal(WriteTransaction store, Outcome refusal) {
-        List<RecordKey> companies = new ArrayList<>();
         if (hasTakedownRecords) {
-            for (RecordKey key : removals.listMissedKeys(this::isAbsent)) {
-                EditVersions.recordEdit(store, key, version);
-                if (!key.sortKey().equals(Bytes.EMPTY)) {
-                    Withdrawals.recordTakedown(store, key);
-                } else if (EditVersions.wasCompanyEditedAfter(store, key.partitionHash(), 0)) {
-                    companies.add(key);
-                }
-            }
-        } else if (guard.logFormat().getAsInt() >= LogFormat.EDIT_VERSIONS
+            return recordMissedKeys(store).stream()
+                    .filter(key -> key.sortKey().equals(Bytes.EMPTY)
+                            && EditVersions.wasCompanyEditedAfter(store, key.partitionHash(), 0))
+                    .toList();
+        }
+        if (guard.logFormat().getAsInt() >= LogFormat.EDIT_VERSIONS
                 && refusal.kind() == Outcome.Kind.PRECONDITION_FAILED) {
             for (Mutation mutation : transaction.mutations()) {
                 if (mutation instanceof Mutation.Delete delete && isAbsent(delete.key())) {
@@ -152,7 +149,29 @@ public final class TransactionGuards {
                 }
             }
         }
-        return companies;
+        return List.of();
+    }
+
+    private List<RecordKey> recordMissedKeys(WriteTransaction store) {
+        List<RecordKey> keys = removals.listMissedKeys(store, this::isAbsent, this::readValue);
+        for (RecordKey key : keys) {
+            EditVersions.recordEdit(store, key, version);
+            recordTakedown(store, key);
+        }
+        return keys;
+    }
+
+    /** Lookups of an alias show the same reviews, so a withdrawal from before the alias was added ends too. */
+    private void recordTakedown(WriteTransaction store, RecordKey key) {
+        Withdrawals.recordTakedown(store, key);
+        guard.listAliasKeys(key).forEach(aliasKey -> Withdrawals.recordTakedown(store, aliasKey));
+    }
+
+    /** Returns whether the company of {@code key} is an alias, and its target's review of that id was edited. */
+    private boolean wasEditedAtAliasTarget(RecordKey key, long earlierVersion) {
+        return TransactionRemovals.resolveAlias(key, this::readValue)
+                .filter(target -> EditVersions.wasEditedAfter(guard.metadata().get(), target, earlierVersion))
+                .isPresent();
     }
 
     private boolean undoesTakedown(Mutation.Put put) {
@@ -190,7 +209,9 @@ public final class TransactionGuards {
         }
         return earlierVersion >= version
                 || switch (mutation) {
-                    case Mutation.Put _ -> guard.wasTakenDownElsewhereAfter(key, listSources(key), earlierVersion);
+                    case Mutation.Put _ ->
+                        guard.wasTakenDownElsewhereAfter(key, listSources(key), earlierVersion)
+                                || wasEditedAtAliasTarget(key, earlierVersion);
                     case Mutation.Delete _ -> false;
                     case Mutation.DeletePartition _ ->
                         EditVersions.wasCompanyEditedAfter(metadata, key.partitionHash(), earlierVersion);
@@ -210,16 +231,13 @@ public final class TransactionGuards {
         if (!TransactionRemovals.isReview(key) || guard.isStored(key)) {
             return false;
         }
-        List<RecordKey> locations =
-                new ArrayList<>(Withdrawals.listLocations(guard.metadata().get(), key));
-        Bytes redirect = guard.records().get().getValue(TreeId.DATA, Redirect.createKey(key.partitionHash()));
-        Hash target = redirect == null ? null : AliasKeys.findTarget(redirect);
-        if (target != null) {
-            locations.add(new RecordKey(target, key.sortKey()));
-        }
-        return locations.stream()
+        return TransactionRemovals.listLocations(guard.metadata().get(), key, this::readValue).stream()
                 .flatMap(location -> guard.listForms(location).stream())
                 .anyMatch(form -> guard.isStored(form) && !removals.removesKey(form));
+    }
+
+    private @Nullable Bytes readValue(RecordKey key) {
+        return guard.records().get().getValue(TreeId.DATA, key);
     }
 
     private boolean isAbsent(RecordKey key) {

@@ -7,6 +7,7 @@ import com.finchpost.protocol.codec.Bytes;
 import com.finchpost.protocol.codec.Hash;
 import com.finchpost.protocol.company.AscendingIds;
 import com.finchpost.protocol.company.CompanyKeys;
+import com.finchpost.protocol.redirect.AliasKeys;
 import com.finchpost.protocol.redirect.Redirect;
 import com.finchpost.protocol.tree.Mutation;
 import com.finchpost.protocol.tree.RecordKey;
@@ -25,9 +26,13 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** What one transaction leaves removed, and which of that is a takedown or a move. Part of the log format. */
 public final class TransactionRemovals {
@@ -72,12 +77,14 @@ public final class TransactionRemovals {
     }
 
     /**
-     * Returns what a refused transaction would have removed or corrected, if that is absent already. Whatever removed it may
-     * be undone later, which must not publish it again.
+     * Returns what the transaction would remove or correct, but finds absent, with those reviews' other absent locations.
+     * Whatever removed those may be undone later, which must not publish them again.
      *
      * @param isAbsent for an empty sort key, whether the company has no record
+     * @param valueReader returns a record's value before the transaction, or null
      */
-    public List<RecordKey> listMissedKeys(Predicate<RecordKey> isAbsent) {
+    public List<RecordKey> listMissedKeys(
+            StoreReader metadata, Predicate<RecordKey> isAbsent, Function<RecordKey, @Nullable Bytes> valueReader) {
         List<RecordKey> keys = new ArrayList<>(listTakedowns());
         Set<EncodedTransaction.Condition> conditions = new HashSet<>(transaction.conditions());
         for (Mutation mutation : transaction.mutations()) {
@@ -87,7 +94,29 @@ public final class TransactionRemovals {
                 keys.add(put.key());
             }
         }
-        return keys.stream().filter(isAbsent).toList();
+        return keys.stream()
+                .filter(isAbsent)
+                .flatMap(key -> listLocations(metadata, key, valueReader).stream())
+                .filter(isAbsent)
+                .toList();
+    }
+
+    /** Returns {@code key}, and the same key where its review moved and at the target of its company's alias. */
+    static List<RecordKey> listLocations(
+            StoreReader metadata, RecordKey key, Function<RecordKey, @Nullable Bytes> valueReader) {
+        if (!isReview(key)) {
+            return List.of(key);
+        }
+        List<RecordKey> locations = new ArrayList<>(Withdrawals.listLocations(metadata, key));
+        resolveAlias(key, valueReader).ifPresent(locations::add);
+        return locations;
+    }
+
+    /** Returns the review's key at the target, if the company of {@code key} is an alias. */
+    public static Optional<RecordKey> resolveAlias(RecordKey key, Function<RecordKey, @Nullable Bytes> valueReader) {
+        Bytes redirect = isReview(key) ? valueReader.apply(Redirect.createKey(key.partitionHash())) : null;
+        Hash target = redirect == null ? null : AliasKeys.findTarget(redirect);
+        return target == null ? Optional.empty() : Optional.of(new RecordKey(target, key.sortKey()));
     }
 
     /** Returns the removals other than restorable deletes and id conversions. Only {@link #findMoves} needs the records. */
@@ -142,7 +171,16 @@ public final class TransactionRemovals {
                 .map(key -> records.findLeaf(TreeId.DATA, key))
                 .filter(Objects::nonNull)
                 .forEach(matcher);
-        deletedCompanies.forEach(company -> new CompanyRecords(records, company).visitWrittenRecords(matcher));
+        // A deleted company can have millions of keys, which are too many to canonicalise.
+        Set<Hash> valueHashes =
+                putsByContent.keySet().stream().map(Content::valueHash).collect(Collectors.toSet());
+        for (Hash company : deletedCompanies) {
+            new CompanyRecords(records, company).visitWrittenRecords(leaf -> {
+                if (valueHashes.contains(leaf.valueHash())) {
+                    matcher.accept(leaf);
+                }
+            });
+        }
         return moves;
     }
 

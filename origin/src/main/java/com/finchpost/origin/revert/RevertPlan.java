@@ -17,12 +17,15 @@ import com.finchpost.protocol.VerificationException;
 import com.finchpost.protocol.codec.Bytes;
 import com.finchpost.protocol.codec.Hash;
 import com.finchpost.protocol.company.CompanyId;
+import com.finchpost.protocol.redirect.AliasKeys;
 import com.finchpost.protocol.redirect.Redirect;
 import com.finchpost.protocol.tree.Mutation;
 import com.finchpost.protocol.tree.RecordKey;
 import com.finchpost.protocol.tree.TreeId;
 import com.finchpost.store.CompanyNames;
 import com.finchpost.store.StoreSnapshot;
+import com.google.common.collect.HashMultimap;
+import com.google.common.collect.SetMultimap;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -32,6 +35,7 @@ import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
@@ -51,6 +55,9 @@ public final class RevertPlan {
 
     /** The companies that were taken down when a reverted edit gave them a record. */
     private final Set<Hash> reinstatedCompanies = new LinkedHashSet<>();
+
+    /** The aliases since the scope's first version, by target. An earlier one had no review that could be restored. */
+    private final SetMultimap<Hash, Hash> addedAliases = HashMultimap.create();
 
     private final Set<String> credentialsInRange = new TreeSet<>();
     private StoreSnapshot sealedRecords;
@@ -86,9 +93,10 @@ public final class RevertPlan {
      * A company whose takedown a reverted edit lifted.
      *
      * @param endsEmpty whether the reversals leave it no record but {@code finalRedirect}
+     * @param movedCount how many of its reviews move back to other companies
      */
     public record LiftedTakedown(
-            CompanyId company, boolean endsEmpty, @Nullable String finalRedirect) {}
+            CompanyId company, boolean endsEmpty, @Nullable String finalRedirect, int movedCount) {}
 
     private RevertPlan(Scope scope, LogReplay replay, UndoTable table) {
         this.scope = scope;
@@ -162,6 +170,7 @@ public final class RevertPlan {
             var outcome = new Object() {
                 int remainingCount = new CompanyRecords(sealedRecords, company).countWrittenRecords()
                         - (storedRedirect == null ? 0 : 1);
+                int movedCount;
                 boolean hasRestoredRecord;
 
                 @Nullable
@@ -171,7 +180,8 @@ public final class RevertPlan {
                 continue;
             }
             table.visitGroups(company, (_, undos) -> {
-                for (Reversal reversal : listReversals(undos)) {
+                List<Reversal> group = listReversals(undos);
+                for (Reversal reversal : group) {
                     if (reversal.laterEdit() != null
                             || !reversal.company().partitionHash().equals(company)) {
                         continue;
@@ -180,6 +190,7 @@ public final class RevertPlan {
                         outcome.redirect = reversal.earlierValue();
                     } else if (reversal.earlierValue() == null) {
                         outcome.remainingCount--;
+                        outcome.movedCount += group.getFirst().company().equals(reversal.company()) ? 0 : 1;
                     } else {
                         outcome.hasRestoredRecord = true;
                     }
@@ -189,7 +200,8 @@ public final class RevertPlan {
                 takedowns.add(new LiftedTakedown(
                         CompanyNames.findCompany(sealedRecords, company),
                         outcome.remainingCount == 0,
-                        outcome.redirect));
+                        outcome.redirect,
+                        outcome.movedCount));
             }
         }
         return takedowns;
@@ -263,12 +275,13 @@ public final class RevertPlan {
         for (ExecutedTransaction transaction : unsealedTransactions) {
             boolean isReverted =
                     scope.containsVersion(version) && transaction.credential().equals(scope.credential());
+            if (!isReverted
+                    && (transaction.isApplied() || !scope.ignoredCredentials().contains(transaction.credential()))) {
+                new TransactionRemovals(transaction.transaction())
+                        .listMissedKeys(sealedRecords, records::isAbsent, records::getValue)
+                        .forEach(key -> addOtherEdit(key, version, transaction.credential(), records));
+            }
             if (!transaction.isApplied()) {
-                if (!isReverted && !scope.ignoredCredentials().contains(transaction.credential())) {
-                    new TransactionRemovals(transaction.transaction())
-                            .listMissedKeys(records::isAbsent)
-                            .forEach(key -> table.addOtherEdit(key, version, transaction.credential()));
-                }
                 continue;
             }
             transactionCount += isReverted ? 1 : 0;
@@ -278,7 +291,7 @@ public final class RevertPlan {
             for (Mutation mutation : transaction.transaction().mutations()) {
                 RecordKey key = EditVersions.getEditedKey(mutation);
                 if (!isReverted) {
-                    table.addOtherEdit(key, version, transaction.credential());
+                    addOtherEdit(key, version, transaction.credential(), records);
                 } else if (mutation instanceof Mutation.DeletePartition) {
                     records.visitRecords(
                             mutation.partitionHash(), (deleted, value) -> table.addRevertedEdit(deleted, value, null));
@@ -291,6 +304,27 @@ public final class RevertPlan {
                     table.addRevertedEdit(key, records.getValue(key), null);
                 }
                 records.applyMutation(mutation);
+                trackAlias(mutation);
+            }
+        }
+    }
+
+    /** An edit of a review also counts at the company's aliases, whose lookups show it. */
+    private void addOtherEdit(RecordKey key, long version, String credential, UnsealedRecords records) {
+        table.addOtherEdit(key, version, credential);
+        for (Hash alias : addedAliases.get(key.partitionHash())) {
+            RecordKey aliasKey = new RecordKey(alias, key.sortKey());
+            if (TransactionRemovals.resolveAlias(aliasKey, records::getValue).equals(Optional.of(key))) {
+                table.addOtherEdit(aliasKey, version, credential);
+            }
+        }
+    }
+
+    private void trackAlias(Mutation mutation) {
+        if (mutation instanceof Mutation.Put put && put.key().sortKey().equals(Redirect.SORT_KEY)) {
+            Hash target = AliasKeys.findTarget(put.value());
+            if (target != null) {
+                addedAliases.put(target, put.partitionHash());
             }
         }
     }

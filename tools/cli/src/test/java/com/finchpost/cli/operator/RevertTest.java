@@ -255,6 +255,21 @@ class RevertTest {
     }
 
     @Test
+    void takedownUnderAnAliasStays() throws IOException {
+        writeAsOperator(
+                ofPut("named-a.test", "redirect", "alias named-b.test"),
+                ofPut("named-b.test", "review/acknowledged", "text"),
+                ofPut("named-b.test", "review/refused", "text"));
+        long firstVersion = writeAsWorker(formatEdit(ofDeleteCompany("named-b.test")));
+        writeAsOperator(ofDelete("named-a.test", "review/acknowledged"));
+        assertThat(origin.runCommand("review", "takedown", "named-a.test", "refused")
+                        .exitCode())
+                .isOne();
+
+        assertThat(revertWorker(firstVersion).output()).isEmpty();
+    }
+
+    @Test
     void refusedRepeatOfTheMistakeCanBeIgnored() throws IOException {
         writeAsOperator(ofPut("repeated.test", "review/a", "text"));
         String mistake = formatEdit(ofDelete("repeated.test", "review/a"));

@@ -23,16 +23,16 @@ import com.finchpost.protocol.write.Transaction;
 import com.finchpost.protocol.write.WriteResult;
 import com.finchpost.server.NodeRuntime;
 import com.finchpost.transport.EventLoops;
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Lists;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.EnumSet;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -207,10 +207,8 @@ class TakedownModelTest {
         Action action;
         if (choice < 5) {
             action = planTakedown(shop, review, ofDelete(review.company, review.key));
-        } else if (choice == 5) {
-            String otherName = aliases.contains(shop.source()) && review.name.startsWith(shop.source())
-                    ? shop.source()
-                    : review.company;
+        } else if (choice == 5 || choice > 17) {
+            String otherName = aliases.contains(shop.source()) ? shop.source() : review.company;
             action = planTakedown(shop, review, ofDelete(otherName, AscendingIds.complementKey(review.key)));
         } else if (choice == 6 && random.nextBoolean()) {
             action = new Action(addRefusal(ofDeleteCompany(review.company)), isAcknowledged -> {
@@ -305,28 +303,28 @@ class TakedownModelTest {
     }
 
     private void checkRecords(String stepName) {
-        Map<String, RecordApi.ExportedRecord> recordsByName = new HashMap<>();
+        ListMultimap<String, RecordApi.ExportedRecord> recordsByName = ArrayListMultimap.create();
         aliases.clear();
         for (String line : origin.runSuccessfully("export").lines().toList()) {
             var record = Json.decode(line.getBytes(UTF_8), RecordApi.ExportedRecord.class);
             if (record.key().equals("redirect")) {
                 aliases.add(requireNonNull(record.company()));
             } else if (record.key().startsWith("review/")) {
-                var duplicate = recordsByName.put(
-                        record.value().substring(0, record.value().indexOf(' ')), record);
-                assertThat(duplicate).as("a second copy after %s", stepName).isNull();
+                recordsByName.put(record.value().substring(0, record.value().indexOf(' ')), record);
             }
         }
         for (Shop shop : shops) {
             for (Review review : shop.reviews()) {
-                RecordApi.ExportedRecord record = recordsByName.get(review.name);
+                List<RecordApi.ExportedRecord> copies = recordsByName.get(review.name);
                 String description = "%s after %s of seed %s: %s"
                         .formatted(review.name, stepName, SEED, String.join("\n", shop.history()));
-                review.isVisible = record != null;
-                if (record == null) {
+                assertThat(copies).as(description).hasSizeLessThan(2);
+                review.isVisible = !copies.isEmpty();
+                if (copies.isEmpty()) {
                     assertThat(correctedReviews).as("lost " + description).doesNotContain(review);
                     continue;
                 }
+                RecordApi.ExportedRecord record = copies.getFirst();
                 assertThat(review.isTakenDown).as("republished " + description).isFalse();
                 assertThat(record.value()).as(description).isEqualTo(review.text);
                 review.company = requireNonNull(record.company());
