@@ -40,3 +40,4 @@ The first version did not carry a takedown that matched nothing under an alias o
 reviews that came from it; once it named any, it failed. `RevertTest.takedownUnderAnAliasStays` has that case. Four of eight further seeds then found duplicates after a
 revert: a review that a moderator had put back at an alias's target was restored at the alias too, and a merge into a removed company was undone in two lines, of which one
 could be refused. An edit at a target now counts at its aliases, and those two lines are one whenever one source has all the moved reviews.
+One more seed failed because the model took the deletion of an alias for a takedown of reviews that the dump lists under its target. The model was corrected.

@@ -9,3 +9,5 @@
 **Cost.** Deployed workers must be changed: the option itself still lifts everything. An approved review appears one transaction before its score.
 
 **Test.** `TakedownTest.documentedWorkerLiftsItsOwnDeleteButNoLaterTakedown` runs the guide's scripts. It replaces the tester's reproduction, which has the old worker built in, and the test of the old approval. Also `differenceWithTheReuseFlagLiftsNoLaterTakedown`.
+
+A tester of the operator's tools, a model, also showed that one approval in a batch lifted the takedowns of all its lines. The condition belongs to one line, so that ends too.

@@ -215,8 +215,9 @@ class TakedownModelTest {
                 List<Review> own = shop.reviews().stream()
                         .filter(other -> other.company.equals(review.company))
                         .toList();
-                if (isAcknowledged
-                        || (own.stream().noneMatch(other -> other.isVisible) && !aliases.contains(review.company))) {
+                // An alias has no reviews: those that it once had now belong to its target.
+                if (!aliases.contains(review.company)
+                        && (isAcknowledged || own.stream().noneMatch(other -> other.isVisible))) {
                     own.forEach(other -> other.isTakenDown = true);
                 }
             });
