@@ -300,8 +300,7 @@ class RevertTest {
         CommandResult revert = revertWorker(firstVersion);
         origin.runSuccessfully("review", "takedown", "moved-b.test", "after");
 
-        assertThat(revert.errors())
-                .contains("'review/before' of moved-a.test: operator edited or removed its moved copy");
+        assertThat(revert.errors()).contains("'review/before' of moved-a.test: operator removed it");
         assertThat(origin.runCommand("write", origin.writeFile(revert.output())).exitCode())
                 .isOne();
         origin.runSuccessfully(
