@@ -277,8 +277,7 @@ public final class OriginNode implements AutoCloseable {
         ExportEndpoints exports = new ExportEndpoints(state);
         exports.registerRoutes(router, runtime.getExecutor());
         tasks.startTask("export-cleanup", BACKUP_CLEANUP_INTERVAL, exports::releaseIdleExports);
-        BackupEndpoints backups = new BackupEndpoints(
-                state, publisher.getSignedVersions(), config.getFiles().getBackupDirectory());
+        BackupEndpoints backups = new BackupEndpoints(state, config.getFiles().getBackupDirectory());
         backups.registerRoutes(router, runtime.getExecutor());
         tasks.startTask("backup-cleanup", BACKUP_CLEANUP_INTERVAL, backups::deleteIdleBackups);
         // The operator has configured the witnesses' URLs, so they may be private.

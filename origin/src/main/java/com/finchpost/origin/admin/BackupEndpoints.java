@@ -4,7 +4,6 @@ import com.finchpost.files.DurableFiles;
 import com.finchpost.origin.apply.ReplicatedState;
 import com.finchpost.origin.control.Credential;
 import com.finchpost.origin.control.JsonBodies;
-import com.finchpost.origin.write.SignedVersionWatch;
 import com.finchpost.server.Handler;
 import com.finchpost.server.HttpException;
 import com.finchpost.server.Request;
@@ -29,19 +28,13 @@ public final class BackupEndpoints {
     /** An abandoned checkpoint would keep deleted records on disk. */
     static final Duration IDLE_TIMEOUT = Duration.ofMinutes(5);
 
-    /** Outlasts the longest version interval. */
-    private static final Duration SEAL_TIMEOUT = Duration.ofSeconds(12);
-
     private final ReplicatedState state;
-    private final SignedVersionWatch signedVersions;
     private final Path directory;
     private final Map<String, Download> downloads = new ConcurrentHashMap<>();
 
     private record Download(AdminApi.Backup backup, long lastUseNanos) {}
 
-    public BackupEndpoints(ReplicatedState state, SignedVersionWatch signedVersions, Path directory)
-            throws IOException {
-        this.signedVersions = signedVersions;
+    public BackupEndpoints(ReplicatedState state, Path directory) throws IOException {
         this.state = state;
         this.directory = directory;
         DurableFiles.deleteRecursively(directory);
@@ -77,13 +70,8 @@ public final class BackupEndpoints {
         state.machine().getStoreHealth().findProblem().ifPresent(problem -> {
             throw new HttpException(503, problem);
         });
-        // A command is acknowledged when it is applied, but stored only by the next seal.
-        if (!signedVersions
-                .waitForVersion(signedVersions.getVersion() + 1, SEAL_TIMEOUT)
-                .join()) {
-            throw new HttpException(
-                    503, "this origin node has sealed no version for " + SEAL_TIMEOUT.toSeconds() + " s");
-        }
+        // Only a seal stores the committed entries, and a node of release 0.6.0 acknowledges a command before that.
+        state.awaitSeal();
         String id = UUID.randomUUID().toString();
         state.requireStore().createCheckpoint(directory.resolve(id));
         Map<String, Long> fileSizes = new TreeMap<>();

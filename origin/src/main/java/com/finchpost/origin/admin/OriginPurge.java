@@ -71,6 +71,8 @@ public final class OriginPurge {
 
     private Response requestPurge(Request request) throws InterruptedException {
         state.authenticateAfterBarrier(request, Credential.Role.OPERATOR);
-        return JsonBodies.createResponse(new Requested(Longs.fromByteArray(state.commitEntry(new LogEntry.Purge()))));
+        long version = Longs.fromByteArray(state.commitEntry(new LogEntry.Purge()));
+        state.awaitSeal();
+        return JsonBodies.createResponse(new Requested(version));
     }
 }

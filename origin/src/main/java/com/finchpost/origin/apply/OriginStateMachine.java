@@ -32,6 +32,7 @@ import java.nio.file.Path;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** Applies the log. It reads no clock and draws no random number, so a replay signs exactly what was signed before. */
@@ -57,6 +58,9 @@ public final class OriginStateMachine implements StateMachine, AutoCloseable {
     private volatile ControlState control = ControlState.EMPTY;
     private volatile int logFormat = LogFormat.INITIAL;
     private volatile double backfillProgress;
+
+    @GuardedBy("this")
+    private CompletableFuture<Void> nextSeal = new CompletableFuture<>();
 
     /** The effects outside the replicated state. */
     public interface Listener {
@@ -99,6 +103,11 @@ public final class OriginStateMachine implements StateMachine, AutoCloseable {
     /** Returns the share of the companies that the index backfill has passed, from 0 to 1. */
     public double getBackfillProgress() {
         return backfillProgress;
+    }
+
+    /** Completes when this node has stored a version with every entry that it applied before this call. */
+    synchronized CompletableFuture<Void> getNextSeal() {
+        return nextSeal;
     }
 
     ManifestHistory getHistory() {
@@ -290,6 +299,8 @@ public final class OriginStateMachine implements StateMachine, AutoCloseable {
         SealedVersion version = getBuilder().sealVersion(position, timestampMillis);
         recordHead(getBuilder().getHead());
         getBuilder().getCommitter().commitVersion(version);
+        nextSeal.complete(null);
+        nextSeal = new CompletableFuture<>();
     }
 
     @GuardedBy("this")

@@ -18,12 +18,18 @@ import com.finchpost.server.Request;
 import com.finchpost.server.Response;
 import com.finchpost.store.StoreSnapshot;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import org.jspecify.annotations.Nullable;
 
 /** What request handlers and background tasks use: this node's copy of the state, and the log that changes it. */
 public record ReplicatedState(OriginStateMachine machine, ReplicatedLog log, SharedBarrier sharedBarrier) {
+    /** Outlasts the longest version interval. */
+    private static final Duration SEAL_TIMEOUT = Duration.ofSeconds(12);
+
     public ReplicatedState(OriginStateMachine machine, ReplicatedLog log) {
         this(machine, log, new SharedBarrier(log));
     }
@@ -45,6 +51,20 @@ public record ReplicatedState(OriginStateMachine machine, ReplicatedLog log, Sha
             log.awaitCommittedEntries();
         } catch (IOException e) {
             throw new HttpException(503, "this origin node may be behind: " + e.getMessage());
+        }
+    }
+
+    /**
+     * Blocks until a sealed version has every committed entry, or throws status 503. Archives, backups and mirrors receive
+     * only sealed versions, so a restore can neither recover an unsealed entry nor notice its loss.
+     */
+    public void awaitSeal() throws InterruptedException {
+        awaitCurrentState();
+        try {
+            machine.getNextSeal().get(SEAL_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
+        } catch (ExecutionException | TimeoutException _) {
+            throw new HttpException(
+                    503, "this origin node has sealed no version for " + SEAL_TIMEOUT.toSeconds() + " s");
         }
     }
 
@@ -132,12 +152,15 @@ public record ReplicatedState(OriginStateMachine machine, ReplicatedLog log, Sha
         }
     }
 
-    /** Blocks until {@code command} is committed. Throws status 409 if it is refused, and 503 if it may be retried. */
+    /**
+     * Blocks until {@code command} is committed, but not sealed, which suffices if no request is answered with its result.
+     * Throws status 409 if it is refused, and 503 if it may be retried.
+     */
     public void commitCommand(ControlCommand command) throws InterruptedException {
-        commitCommand(command, null);
+        checkAccepted(commitEntry(new LogEntry.Control(null, command)));
     }
 
-    /** Commits {@code command} unless the {@code requester}'s credential is revoked first. */
+    /** Commits a requested {@code command} unless the {@code requester}'s credential is revoked first, and awaits its seal. */
     public void commitCommand(ControlCommand command, @Nullable Credential requester) throws InterruptedException {
         commitCommand(command, requester, null);
     }
@@ -147,6 +170,12 @@ public record ReplicatedState(OriginStateMachine machine, ReplicatedLog log, Sha
             throws InterruptedException {
         var entry = new LogEntry.Control(requester == null ? null : requester.tokenHash(), command);
         byte[] refusal = commitEntry(id == null ? entry : new LogEntry.IdentifiedControl(id, entry));
+        // A refusal waits too: "does not exist" can be the result of an unsealed revocation.
+        awaitSeal();
+        checkAccepted(refusal);
+    }
+
+    private static void checkAccepted(byte[] refusal) {
         if (refusal.length > 0) {
             throw new HttpException(409, new String(refusal, UTF_8));
         }

@@ -156,7 +156,7 @@ public final class EnrolmentEndpoint {
                     "a shield needs all %d shards, but a disk quota of %d bytes holds %d; raise --disk-quota"
                             .formatted(budget.shardCount(), statement.diskQuotaBytes(), shards.size()));
         }
-        state.commitCommand(command);
+        state.commitCommand(command, null);
         return result;
     }
 
