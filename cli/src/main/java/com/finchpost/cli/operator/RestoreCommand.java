@@ -141,6 +141,11 @@ public final class RestoreCommand extends PrintingCommand implements Callable<In
                     "Mirrors supplied the versions after %d, without their audit trail and company names.%n",
                     plan.localVersion());
         }
+        if (!plan.revokedMirrorIds().isEmpty()) {
+            output.printf(
+                    "These mirrors were revoked or delisted after that version, and start delisted: %s.%n",
+                    String.join(", ", plan.revokedMirrorIds()));
+        }
         if (!plan.credentials().isEmpty()) {
             output.println("Earlier invitations and these credentials stay valid: "
                     + String.join(", ", plan.credentials().keySet()) + ".");

@@ -6,7 +6,7 @@ import java.io.IOException;
 public final class ArchiveDamageException extends IOException {
     private static final long serialVersionUID = 1;
 
-    ArchiveDamageException(String message) {
+    public ArchiveDamageException(String message) {
         super(message);
     }
 

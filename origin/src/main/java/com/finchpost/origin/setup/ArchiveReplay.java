@@ -1,30 +1,30 @@
 package com.finchpost.origin.setup;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import com.finchpost.files.DurableFiles;
+import com.finchpost.files.StagingDirectory;
 import com.finchpost.origin.archive.ArchiveDamageException;
 import com.finchpost.origin.archive.ArchiveReader;
 import com.finchpost.origin.archive.Base;
 import com.finchpost.origin.archive.Timeline;
-import com.finchpost.origin.control.ControlState;
-import com.finchpost.origin.state.SealedVersion;
 import com.google.common.io.MoreFiles;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.function.Consumer;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The result of replaying an archive into a store.
  *
- * @param version the version that the store holds
- * @param control the state after every readable command of that timeline, also those after {@code version}
+ * @param timeline the timeline that the store's version is in
+ * @param endState the state after its last readable entry, also if the store has an earlier version
  * @param gap names what is damaged or missing after the last readable entry; null if that entry is the archive's last
  */
 public record ArchiveReplay(
-        long version, ControlState control, @Nullable String gap) {
+        Timeline timeline, SourceState endState, @Nullable String gap) {
     /** Receives the numbers of the applied and of all entries after the base. */
     public interface ProgressListener {
         void handleProgress(long appliedCount, long totalCount);
@@ -32,24 +32,73 @@ public record ArchiveReplay(
 
     /**
      * Creates, in the empty {@code storeDirectory}, the newest version up to {@code maxVersion} that the archive has
-     * without a gap. It starts from the newest intact base that permits this.
+     * without a gap. It starts from the newest intact base that permits this, in any timeline.
      *
-     * @param versionListener receives each version after the base
+     * @throws ArchiveDamageException if there is no such base
      */
-    public static ArchiveReplay replayArchive(
+    static ArchiveReplay replayArchive(
+            ArchiveReader archive, long maxVersion, Path storeDirectory, ProgressListener progressListener)
+            throws IOException {
+        ArchiveDamageException newestDamage = null;
+        for (Timeline timeline : archive.listTimelines().reversed()) {
+            try {
+                if (hasBase(timeline, maxVersion)) {
+                    ArchiveReplay replay =
+                            replayTimeline(archive, timeline, maxVersion, maxVersion, storeDirectory, progressListener);
+                    return newestDamage == null
+                            ? replay
+                            : new ArchiveReplay(timeline, replay.endState(), newestDamage.getMessage());
+                }
+            } catch (ArchiveDamageException e) {
+                newestDamage = requireNonNullElse(newestDamage, e);
+            }
+        }
+        throw newestDamage != null
+                ? newestDamage
+                : new ArchiveDamageException(archive.listTimelines().stream()
+                        .flatMap(timeline -> timeline.bases().stream())
+                        .findFirst()
+                        .map(oldest -> "the archive starts at version %d, after version %d"
+                                .formatted(oldest.version(), maxVersion))
+                        .orElse("the archive has no base backup yet"));
+    }
+
+    static boolean hasBase(Timeline timeline, long maxVersion) {
+        return timeline.bases().stream().anyMatch(base -> base.version() <= maxVersion);
+    }
+
+    /** Returns where the newest of {@code timelines} with an intact base ends. It replays only commands. */
+    static Optional<SourceState> readEndState(ArchiveReader archive, List<Timeline> timelines, Path parent)
+            throws IOException {
+        for (Timeline timeline : timelines.reversed()) {
+            try (StagingDirectory staging = new StagingDirectory(parent)) {
+                if (hasBase(timeline, Long.MAX_VALUE)) {
+                    return Optional.of(
+                            replayTimeline(archive, timeline, Long.MAX_VALUE, 0, staging.getPath(), (_, _) -> {})
+                                    .endState());
+                }
+            } catch (ArchiveDamageException _) {
+                // An earlier timeline shows fewer of the later commands.
+            }
+        }
+        return Optional.empty();
+    }
+
+    /** Throws {@link ArchiveDamageException}, and leaves {@code storeDirectory} empty, if no base is intact. */
+    private static ArchiveReplay replayTimeline(
             ArchiveReader archive,
+            Timeline timeline,
+            long maxBaseVersion,
             long maxVersion,
             Path storeDirectory,
-            Consumer<SealedVersion> versionListener,
             ProgressListener progressListener)
             throws IOException {
         List<Timeline> timelines = archive.listTimelines();
-        Timeline timeline = selectTimeline(archive, maxVersion);
-        ArchiveDamageException baseDamage = extractNewestBase(archive, timeline, maxVersion, storeDirectory);
+        ArchiveDamageException baseDamage = extractNewestBase(archive, timeline, maxBaseVersion, storeDirectory);
         int nextIndex = timelines.indexOf(timeline) + 1;
         String gap =
                 nextIndex < timelines.size() ? ArchiveReader.describeGap(timeline, timelines.get(nextIndex)) : null;
-        try (LogReplay replay = new LogReplay(storeDirectory, maxVersion, versionListener)) {
+        try (LogReplay replay = new LogReplay(storeDirectory, maxVersion, _ -> {})) {
             long baseIndex = replay.getLastIndex();
             try {
                 archive.readEntries(timeline, baseIndex, (index, entry) -> {
@@ -66,22 +115,8 @@ public record ArchiveReplay(
                 gap = baseDamage.getMessage();
             }
             replay.commitVersions();
-            return new ArchiveReplay(replay.getVersion(), replay.getControl(), gap);
+            return new ArchiveReplay(timeline, replay.getEndState(), gap);
         }
-    }
-
-    private static Timeline selectTimeline(ArchiveReader archive, long maxVersion) throws IOException {
-        for (Timeline timeline : archive.listTimelines().reversed()) {
-            if (timeline.bases().stream().anyMatch(base -> base.version() <= maxVersion)) {
-                return timeline;
-            }
-        }
-        throw new IOException(archive.listTimelines().stream()
-                .flatMap(timeline -> timeline.bases().stream())
-                .findFirst()
-                .map(oldest ->
-                        "the archive starts at version %d, after version %d".formatted(oldest.version(), maxVersion))
-                .orElse("the archive has no base backup yet"));
     }
 
     /** Returns the damage of the newest base if an older one was extracted instead, and throws it if none is intact. */

@@ -5,12 +5,15 @@ import static java.util.Objects.requireNonNullElse;
 import com.finchpost.origin.setup.RestoreEvidence.LaterLog;
 import com.finchpost.origin.setup.RestoreEvidence.RollForwardFailure;
 import com.finchpost.protocol.VerificationException;
+import com.finchpost.protocol.directory.DirectoryEntry;
 import com.finchpost.protocol.version.SignedRoot;
 import com.finchpost.protocol.version.VersionHeader;
 import com.finchpost.replica.TrustHistory;
 import java.io.IOException;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -33,6 +36,11 @@ final class EvidenceCollector implements AutoCloseable {
     private final @Nullable VersionHeader localHeader;
 
     private final boolean replaysLog;
+    private final List<SourceState> endStates;
+
+    /** The mirrors in the directory of the newest offer, if the options discard that version. */
+    private @Nullable List<DirectoryEntry> offeredMirrors;
+
     private @Nullable RollForwardFailure rollForwardFailure;
 
     EvidenceCollector(RestoreOptions options, RestoreSources sources, LocalSources localSources, boolean isRecovery)
@@ -48,13 +56,22 @@ final class EvidenceCollector implements AutoCloseable {
         replaysLog = isRecovery
                 && options.rollForward()
                 && options.originRoot() == null
+                && localSources.hasUsableBackup()
                 && log.hasContiguousEntries()
                 && (localHeader == null || log.containsVersion(localHeader));
         copy = replaysLog ? backup : newest;
+        endStates = new ArrayList<>(localSources.listEndStates());
         if (replaysLog) {
             // An uncommitted 'keys rotate --recovery' in the log would make the current key's offers unverifiable.
             var _ = sources.awaitOffers();
-            var _ = copy.replaySurvivorLog(log);
+            endStates.add(
+                    copy.replaySurvivorLog(log, options.discardAfterVersion()).endState());
+            // Clients can know of a rotation in the discarded versions.
+            var _ = sources.addTrustRoots(endStates.getLast().control().listTrustRoots());
+        } else if (options.discardAfterVersion() != null && log.hasContiguousEntries()) {
+            try (WorkingCopy fork = backup.createFork()) {
+                endStates.add(fork.replaySurvivorLog(log, 0L).endState());
+            }
         }
         sources.addListedNodes(copy.getStore());
         logBase = !isRecovery && log.hasContiguousEntries() ? backup.createFork() : null;
@@ -74,6 +91,22 @@ final class EvidenceCollector implements AutoCloseable {
         } else {
             rollCopyForward();
         }
+        List<VersionHeader> offers = sources.getOffers().headers();
+        boolean discardsWrites = !options.rollForward() || options.discardAfterVersion() != null;
+        if (discardsWrites
+                && !isRecovery
+                && !offers.isEmpty()
+                && offers.getFirst().version() > copy.getVersion()) {
+            offeredMirrors = copy.fetchMirrors(sources, offers.getFirst());
+        }
+        if (!isRecovery && copy.findDivergenceVersion().isEmpty()) {
+            new RootLogRestorer(
+                            copy.getStore(),
+                            sources.getTransport(),
+                            sources.getOffers().sourceUrls(),
+                            sources.getTrustRoots())
+                    .restoreLogs();
+        }
     }
 
     /** Whether mirrors offer a version that {@link #recoverNewestVersion} has yet to consider. */
@@ -81,8 +114,7 @@ final class EvidenceCollector implements AutoCloseable {
         Long maxVersion = options.discardAfterVersion();
         return options.rollForward()
                 && (isRecovery
-                        ? maxVersion == null
-                                && copy.findOfferWithLaterWrites(sources).isPresent()
+                        ? maxVersion == null && findUntrustedOffer().isPresent()
                         : copy.findNewerOffer(sources.getOffers(), maxVersion).isPresent());
     }
 
@@ -92,19 +124,23 @@ final class EvidenceCollector implements AutoCloseable {
                         copy.getStore(),
                         copy.getVersion(),
                         copy.getSigningTime().toEpochMilli());
-        ArchiveReplay archiveReplay = localSources.getArchiveReplay();
         return new RestoreEvidence(
                 isRecovery,
                 replaysLog ? copy.getVersion() : copy.getInitialVersion(),
-                localSources.getLatestControl(copy),
-                archiveReplay == null ? null : archiveReplay.gap(),
+                localSources.isArchiveCopy(copy) ? localSources.getLatestControl(copy) : null,
+                localSources.getArchiveGap(),
+                endStates,
                 copy.getVersion(),
                 copy.getSigningTime(),
+                RestoreSources.readDirectory(copy.getStore(), DirectoryEntry.MIRROR_PARTITION),
                 sources.getTrustRoots(),
+                RootLogRestorer.findNewestCheckpoint(
+                        copy.getStore(), sources.getTrustRoots().getLast().getKeyEpoch()),
                 sources.getOffers().headers(),
+                offeredMirrors,
                 sources.listMissingMirrors(),
                 rollForwardFailure,
-                isRecovery ? copy.findOfferWithLaterWrites(sources).orElse(null) : null,
+                findUntrustedOffer().orElse(null),
                 isBehindLog ? inspectLog() : null,
                 Instant.now());
     }
@@ -114,6 +150,12 @@ final class EvidenceCollector implements AutoCloseable {
         if (logBase != null) {
             logBase.close();
         }
+    }
+
+    /** A key that is stolen, or that a later key epoch has replaced, can have signed a version that the origin never had. */
+    private Optional<VersionHeader> findUntrustedOffer() {
+        long keyEpoch = sources.getTrustRoots().getLast().getKeyEpoch();
+        return copy.findOfferWithLaterWrites(sources, isRecovery ? keyEpoch : keyEpoch - 1);
     }
 
     /** The stolen key can have signed any offer, so only a log or {@code originRoot} selects the records. */
@@ -175,7 +217,7 @@ final class EvidenceCollector implements AutoCloseable {
             return describeLog(unmatchedHeaders.isEmpty(), null);
         }
         try (WorkingCopy fork = logBase.createFork()) {
-            return describeLog(fork.replaySurvivorLog(log).containsAll(unmatchedHeaders), null);
+            return describeLog(fork.replaySurvivorLog(log, null).headers().containsAll(unmatchedHeaders), null);
         } catch (IOException e) {
             return describeLog(false, e.getMessage());
         }

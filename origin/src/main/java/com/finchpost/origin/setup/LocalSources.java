@@ -1,9 +1,10 @@
 package com.finchpost.origin.setup;
 
 import static java.util.Objects.requireNonNull;
-import static java.util.Objects.requireNonNullElse;
 
+import com.finchpost.origin.archive.ArchiveDamageException;
 import com.finchpost.origin.archive.ArchiveReader;
+import com.finchpost.origin.archive.Timeline;
 import com.finchpost.origin.control.ControlState;
 import com.google.common.io.Closer;
 import java.io.IOException;
@@ -16,23 +17,30 @@ import org.jspecify.annotations.Nullable;
 final class LocalSources implements AutoCloseable {
     private final Closer resources = Closer.create();
     private final List<WorkingCopy> copies = new ArrayList<>();
+    private final List<SourceState> endStates = new ArrayList<>();
+    private final List<Timeline> timelines;
+    private final long maxVersion;
     private @Nullable WorkingCopy backup;
     private @Nullable WorkingCopy archived;
     private @Nullable ArchiveReplay archiveReplay;
+    private @Nullable String archiveGap;
 
-    /** Copies the backup and replays the archive, each into a new directory under {@code parent}. */
-    LocalSources(RestoreOptions options, Path parent, ArchiveReplay.ProgressListener progressListener)
+    /** Copies the backup and replays the archive up to {@code maxVersion}, each into a new directory under {@code parent}. */
+    LocalSources(RestoreOptions options, long maxVersion, Path parent, ArchiveReplay.ProgressListener progressListener)
             throws IOException {
+        ArchiveReader archive = options.archive();
+        timelines = archive == null ? List.of() : archive.listTimelines();
+        this.maxVersion = maxVersion;
         try {
             if (options.backupDirectory() != null) {
                 backup = addCopy(WorkingCopy.copyBackup(options.backupDirectory(), parent), options);
+                endStates.add(new SourceState(
+                        backup.getVersion(),
+                        backup.getSigningTime().toEpochMilli(),
+                        backup.getStore().readControlState()));
             }
-            ArchiveReader archive = options.archive();
             if (archive != null) {
-                long maxVersion = requireNonNullElse(options.discardAfterVersion(), Long.MAX_VALUE);
-                WorkingCopy.StoreSource source = directory -> archiveReplay =
-                        ArchiveReplay.replayArchive(archive, maxVersion, directory, _ -> {}, progressListener);
-                archived = addCopy(new WorkingCopy(source, parent), options);
+                addArchive(archive, options, parent, progressListener);
             }
         } catch (IOException | RuntimeException e) {
             resources.close();
@@ -50,25 +58,71 @@ final class LocalSources implements AutoCloseable {
     }
 
     @Nullable
-    ArchiveReplay getArchiveReplay() {
-        return archiveReplay;
+    String getArchiveGap() {
+        return archiveGap;
     }
 
-    /** Returns the copy of the later version, and the archive's if they are equal. */
+    List<SourceState> listEndStates() {
+        return endStates;
+    }
+
+    boolean isArchiveCopy(WorkingCopy copy) {
+        return copy.equals(archived);
+    }
+
+    /** Whether the backup or a base of the archive has {@code version} or an earlier one. */
+    boolean hasVersionUpTo(long version) {
+        return hasBackupUpTo(version)
+                || timelines.stream().anyMatch(timeline -> ArchiveReplay.hasBase(timeline, version));
+    }
+
+    /** Whether there is a backup, and {@code maxVersion} does not exclude it. */
+    boolean hasUsableBackup() {
+        return hasBackupUpTo(maxVersion);
+    }
+
+    /** Returns the copy of the later version, and the archive's if they are equal or the backup is not usable. */
     WorkingCopy selectNewestCopy() {
-        return archived == null || (backup != null && backup.isLaterThan(archived)) ? requireNonNull(backup) : archived;
+        return archived == null || (hasUsableBackup() && requireNonNull(backup).isLaterThan(archived))
+                ? requireNonNull(backup)
+                : archived;
     }
 
     /** Returns the state after the last command that is known in the history of {@code copy}. */
     ControlState getLatestControl(WorkingCopy copy) {
-        return copy.equals(archived)
-                ? requireNonNull(archiveReplay).control()
+        return isArchiveCopy(copy)
+                ? requireNonNull(archiveReplay).endState().control()
                 : copy.getStore().readControlState();
     }
 
     @Override
     public void close() throws IOException {
         resources.close();
+    }
+
+    private boolean hasBackupUpTo(long version) {
+        return backup != null && backup.getInitialVersion() <= version;
+    }
+
+    private void addArchive(
+            ArchiveReader archive, RestoreOptions options, Path parent, ArchiveReplay.ProgressListener progressListener)
+            throws IOException {
+        List<Timeline> laterTimelines = timelines;
+        try {
+            WorkingCopy.StoreSource source = directory ->
+                    archiveReplay = ArchiveReplay.replayArchive(archive, maxVersion, directory, progressListener);
+            archived = addCopy(new WorkingCopy(source, parent), options);
+            ArchiveReplay replay = requireNonNull(archiveReplay);
+            archiveGap = replay.gap();
+            endStates.add(replay.endState());
+            laterTimelines = timelines.subList(timelines.indexOf(replay.timeline()) + 1, timelines.size());
+        } catch (ArchiveDamageException e) {
+            if (!hasUsableBackup()) {
+                throw e;
+            }
+            archiveGap = e.getMessage();
+        }
+        ArchiveReplay.readEndState(archive, laterTimelines, parent).ifPresent(endStates::add);
     }
 
     private WorkingCopy addCopy(WorkingCopy copy, RestoreOptions options) {

@@ -36,6 +36,10 @@ public final class LogReplay implements AutoCloseable {
 
     private long lastIndex;
 
+    // The last version that the store or any seal shows, also after maxVersion.
+    private long endVersion;
+    private long endMillis;
+
     /** The first version that a seal has contradicted since the last confirmation. One proposer can have diverged. */
     private @Nullable Long disputedVersion;
 
@@ -53,6 +57,8 @@ public final class LogReplay implements AutoCloseable {
         machine = new OriginStateMachine(storeDirectory, LogReplay::generateKey, new MachineListener(versionListener));
         StateHead head = machine.getStore().orElseThrow().readHead();
         lastIndex = head.position().index();
+        endVersion = head.version();
+        endMillis = head.timestampMillis();
         manifestHashes.put(head.version(), head.manifestHash());
     }
 
@@ -71,6 +77,11 @@ public final class LogReplay implements AutoCloseable {
         return machine.getControl();
     }
 
+    /** Returns where the entries so far end, regardless of {@code maxVersion}. */
+    SourceState getEndState() {
+        return new SourceState(Math.max(endVersion, getVersion()), endMillis, getControl());
+    }
+
     /** Returns the records of the last sealed version. The caller closes them. */
     public StoreSnapshot openSnapshot() {
         return machine.getStore().orElseThrow().records().openSnapshot();
@@ -85,8 +96,12 @@ public final class LogReplay implements AutoCloseable {
         }
         LogEntry entry = decodeEntry(index, encoded);
         boolean isComplete = getVersion() >= maxVersion;
-        if (entry instanceof LogEntry.Seal seal && !(isComplete && seal.proposerVersion() > getVersion())) {
-            compareSeal(seal);
+        if (entry instanceof LogEntry.Seal seal) {
+            endVersion = Math.max(endVersion, seal.proposerVersion()) + 1;
+            endMillis = Math.max(endMillis + 1, seal.timestampMillis());
+            if (!isComplete || seal.proposerVersion() <= getVersion()) {
+                compareSeal(seal);
+            }
         }
         if (!isComplete || entry instanceof LogEntry.Control || entry instanceof LogEntry.IdentifiedControl) {
             // A restore resets the log position, so the terms are irrelevant.

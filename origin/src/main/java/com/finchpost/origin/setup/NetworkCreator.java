@@ -160,18 +160,21 @@ public final class NetworkCreator {
                     node,
                     spec.origins().stream().map(NodeSpec::toMember).toList());
         }
+        List<DirectoryEntry> listedMirrors = initialState.listMirrorEntries().stream()
+                .filter(entry -> entry.status() != DirectoryEntry.Status.DELISTED)
+                .toList();
         JsonFiles.writeFile(
                 files.getClientConfigFile(),
                 ClientConfig.of(
                                 trustRoots.getLast(),
                                 spec.listOriginAddresses(),
-                                initialState.listMirrorEntries().stream()
+                                listedMirrors.stream()
                                         .map(DirectoryEntry::toAddress)
                                         .toList(),
                                 spec.caCertificate(),
                                 spec.allowPrivateAddresses())
-                        .withShieldsOf(initialState.listMirrorEntries())
-                        .withGatewaysOf(initialState.listMirrorEntries())
+                        .withShieldsOf(listedMirrors)
+                        .withGatewaysOf(listedMirrors)
                         .withRegions(initialState.regions())
                         .withWitnesses(spec.settings().witnesses()));
         JsonFiles.writePrivateFile(

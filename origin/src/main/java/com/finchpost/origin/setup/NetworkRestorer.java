@@ -2,6 +2,7 @@ package com.finchpost.origin.setup;
 
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import com.finchpost.origin.control.ControlState;
 import com.finchpost.origin.control.Credential;
@@ -24,6 +25,7 @@ import java.util.Map;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Creates a new Raft group from an archive or a backup, and the mirrors. It always starts a new key epoch: neither has
@@ -44,47 +46,73 @@ public record NetworkRestorer(RestoreOptions options, Function<TrustRoot, NextEp
         try (RestoreSources sources = new RestoreSources(options.spec(), options.extraMirrorUrls())) {
             // First without the local sources, whose copy can take an hour.
             checkOriginStopped(sources);
-            try (LocalSources localSources = new LocalSources(options, directory, progressListener)) {
-                for (WorkingCopy copy : localSources.listCopies()) {
-                    sources.addListedNodes(copy.getStore());
-                    // Clients can know of a rotation that no version has sealed.
-                    sources.addTrustRoots(localSources.getLatestControl(copy).listTrustRoots());
-                }
-                if (options.archive() != null) {
-                    sources.addTrustRoots(options.archive().extendTrustChain(sources.getTrustRoots()));
-                }
-                // Reports unusable keys before the remaining long steps. Rolling forward can reveal a later epoch.
-                boolean isRecovery = createNextEpoch(sources.getTrustRoots())
-                        .trustRoot()
-                        .policy()
-                        .recovery();
-                checkArgument(
-                        options.originRoot() == null || (isRecovery && options.rollForward()),
-                        "--origin-root requires a recovery, and excludes --accept-data-loss");
-                checkOriginStopped(sources);
-                // The archiver has verified each base, and the archive's encryption authenticates it.
-                if (localSources.getBackup() != null) {
-                    localSources.getBackup().verifyContents((_, _) -> {});
-                }
-                try (var collector = new EvidenceCollector(options, sources, localSources, isRecovery)) {
+            long maxLocalVersion = requireNonNullElse(options.discardAfterVersion(), Long.MAX_VALUE);
+            while (true) {
+                try (var localSources = new LocalSources(options, maxLocalVersion, directory, progressListener);
+                        EvidenceCollector collector = createCollector(localSources, sources)) {
                     RestorePlan plan = createConfirmedPlan(collector, sources, confirmation);
-                    applyPlan(plan, collector.getCopy(), directory);
-                    return plan;
+                    if (plan != null) {
+                        applyPlan(plan, collector.getCopy(), directory);
+                        return plan;
+                    }
+                    maxLocalVersion = requireSharedVersion(collector.getCopy(), localSources);
                 }
             }
         }
     }
 
-    private RestorePlan createConfirmedPlan(
+    private EvidenceCollector createCollector(LocalSources localSources, RestoreSources sources)
+            throws IOException, InterruptedException {
+        for (WorkingCopy copy : localSources.listCopies()) {
+            sources.addListedNodes(copy.getStore());
+            // Clients can know of a rotation that no version has sealed.
+            sources.addTrustRoots(localSources.getLatestControl(copy).listTrustRoots());
+        }
+        if (options.archive() != null) {
+            sources.addTrustRoots(options.archive().extendTrustChain(sources.getTrustRoots()));
+        }
+        // Reports unusable keys before the remaining long steps. Rolling forward can reveal a later epoch.
+        boolean isRecovery =
+                createNextEpoch(sources.getTrustRoots()).trustRoot().policy().recovery();
+        checkArgument(
+                options.originRoot() == null || (isRecovery && options.rollForward()),
+                "--origin-root requires a recovery, and excludes --accept-data-loss");
+        checkOriginStopped(sources);
+        // The archiver has verified each base, and the archive's encryption authenticates it.
+        if (localSources.getBackup() != null) {
+            localSources.getBackup().verifyContents((_, _) -> {});
+        }
+        return new EvidenceCollector(options, sources, localSources, isRecovery);
+    }
+
+    /** Returns null if the collector's copy is not an ancestor of the mirrors' version. */
+    private @Nullable RestorePlan createConfirmedPlan(
             EvidenceCollector collector, RestoreSources sources, Predicate<RestorePlan> confirmation)
             throws IOException, InterruptedException {
         do {
             collector.recoverNewestVersion();
+            if (collector.getCopy().findDivergenceVersion().isPresent()) {
+                return null;
+            }
             confirmPlan(RestorePlanner.planRestore(options, collector.collectEvidence()), confirmation);
             checkOriginStopped(sources);
         } while (!options.supersedeRunningOrigin() && collector.isBehindOffers());
         // The last check has asked the mirrors again.
         return RestorePlanner.planRestore(options, collector.collectEvidence());
+    }
+
+    /** Returns the version at which {@code copy} left the mirrors' history, or throws if no local source goes back to it. */
+    private static long requireSharedVersion(WorkingCopy copy, LocalSources localSources) throws IOException {
+        long sharedVersion = copy.findDivergenceVersion().orElseThrow();
+        if (!localSources.hasVersionUpTo(sharedVersion)) {
+            throw new IOException(
+                    ("the archive or backup has version %d, which an earlier restore to version %d lost, so its"
+                                    + " outcomes and takedowns are not those of the mirrors' records. Pass an archive or backup from"
+                                    + " after that restore, or one with version %2$d or earlier. To return to version %1$d, and"
+                                    + " lose every write since that restore, pass --discard-after-version %1$d")
+                            .formatted(copy.getInitialVersion(), sharedVersion));
+        }
+        return sharedVersion;
     }
 
     /** No signature says that a version was the last, and every source can lack a later one. Only the operator knows. */
@@ -125,7 +153,7 @@ public record NetworkRestorer(RestoreOptions options, Function<TrustRoot, NextEp
         regions.putAll(store.readControlState().regions());
         ControlState control = creator.getControl()
                 .withAccess(addOperator(plan.credentials(), creator, next), plan.invitations())
-                .withMirrors(readMirrors(store, Math.max(System.currentTimeMillis(), recoveredMillis)))
+                .withMirrors(readMirrors(store, plan, Math.max(System.currentTimeMillis(), recoveredMillis)))
                 .withSharding(readSharding(store))
                 .withRegions(regions);
         try {
@@ -173,16 +201,20 @@ public record NetworkRestorer(RestoreOptions options, Function<TrustRoot, NextEp
     }
 
     /** The directory tree is current. The backup's control state adds the quotas, which mirrors do not replicate. */
-    private static Map<String, MirrorRecord> readMirrors(StateStore store, long nowMillis) {
+    private static Map<String, MirrorRecord> readMirrors(StateStore store, RestorePlan plan, long nowMillis) {
         Map<String, MirrorRecord> backedUp = store.readControlState().mirrors();
         Map<String, MirrorRecord> mirrors = new HashMap<>();
         for (DirectoryEntry entry : RestoreSources.readDirectory(store, DirectoryEntry.MIRROR_PARTITION)) {
             MirrorRecord earlier = backedUp.get(entry.id());
             boolean sameMirror = earlier != null && earlier.entry().key().equals(entry.key());
+            boolean isRevoked = plan.revokedMirrorIds().contains(entry.id());
             mirrors.put(
                     entry.id(),
                     new MirrorRecord(
-                            entry, sameMirror ? requireNonNull(earlier).enrolment() : null, nowMillis, "restored"));
+                            isRevoked ? entry.withStatus(DirectoryEntry.Status.DELISTED) : entry,
+                            sameMirror ? requireNonNull(earlier).enrolment() : null,
+                            nowMillis,
+                            isRevoked ? "revoked or delisted after the restored version" : "restored"));
         }
         return mirrors;
     }

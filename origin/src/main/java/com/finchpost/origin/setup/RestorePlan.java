@@ -16,6 +16,7 @@ import java.util.Map;
  * @param trustRoots the key epochs that precede its own
  * @param credentials the earlier credentials that stay valid, by name
  * @param invitations the earlier invitations that stay valid, by id
+ * @param revokedMirrorIds the mirrors of {@code version} that a later version revoked or delisted. They start delisted
  */
 public record RestorePlan(
         long localVersion,
@@ -24,4 +25,5 @@ public record RestorePlan(
         long nextVersion,
         List<TrustRoot> trustRoots,
         Map<String, Credential> credentials,
-        Map<String, InvitationRecord> invitations) {}
+        Map<String, InvitationRecord> invitations,
+        List<String> revokedMirrorIds) {}

@@ -1,12 +1,19 @@
 package com.finchpost.origin.setup;
 
+import static java.util.Objects.requireNonNull;
+
 import com.finchpost.origin.control.ControlState;
 import com.finchpost.origin.setup.RestoreEvidence.LaterLog;
 import com.finchpost.origin.setup.RestoreEvidence.RollForwardFailure;
-import com.finchpost.protocol.version.VersionHeader;
+import com.finchpost.protocol.directory.DirectoryEntry;
+import com.finchpost.protocol.rootlog.Checkpoint;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * Every rule by which a restore accepts or refuses its evidence. It performs no I/O and reads no clock.
@@ -23,6 +30,8 @@ final class RestorePlanner {
 
     private final RestoreOptions options;
     private final RestoreEvidence evidence;
+
+    private record SignedVersion(long version, long timestampMillis) {}
 
     /** The evidence does not permit a restore with the given options. */
     static final class RefusalException extends IOException {
@@ -43,7 +52,8 @@ final class RestorePlanner {
         planner.checkNothingNewer();
         planner.checkLogRecovered();
         planner.checkStatedVersion();
-        ControlState keptControl = planner.knowsEveryRevocation() ? evidence.localControl() : ControlState.EMPTY;
+        planner.checkWitnessesKept();
+        ControlState keptControl = planner.selectKeptControl();
         return new RestorePlan(
                 evidence.localVersion(),
                 evidence.version(),
@@ -51,17 +61,42 @@ final class RestorePlanner {
                 planner.computeVersionBound() + 1,
                 evidence.trustRoots(),
                 keptControl.credentials(),
-                keptControl.invitations());
+                keptControl.invitations(),
+                planner.listRevokedMirrorIds());
     }
 
     /** Only a log has revocations, so credentials stay valid only if there is no sign that the archive's ends early. */
-    private boolean knowsEveryRevocation() {
-        return options.archive() != null
+    private ControlState selectKeptControl() {
+        ControlState control = evidence.archiveControl();
+        boolean knowsEveryRevocation = control != null
                 && !evidence.isRecovery()
                 && options.discardAfterVersion() == null
                 && evidence.getNewestOfferedVersion() <= evidence.localVersion()
-                && evidence.getKeyEpoch()
-                        == evidence.localControl().listTrustRoots().getLast().getKeyEpoch();
+                && evidence.getKeyEpoch() == control.listTrustRoots().getLast().getKeyEpoch();
+        return knowsEveryRevocation ? requireNonNull(control) : ControlState.EMPTY;
+    }
+
+    /** Consent to the loss of writes must not let a revoked shield sign again. */
+    private List<String> listRevokedMirrorIds() {
+        List<Set<List<String>>> laterDirectories = Stream.concat(
+                        evidence.endStates().stream()
+                                .filter(state -> state.version() > evidence.version())
+                                .map(state -> state.control().listMirrorEntries()),
+                        Stream.ofNullable(evidence.offeredMirrors()))
+                .map(RestorePlanner::collectListedIdsAndKeys)
+                .toList();
+        return collectListedIdsAndKeys(evidence.mirrors()).stream()
+                .filter(mirror -> laterDirectories.stream().anyMatch(directory -> !directory.contains(mirror)))
+                .map(List::getFirst)
+                .sorted()
+                .toList();
+    }
+
+    private static Set<List<String>> collectListedIdsAndKeys(List<DirectoryEntry> mirrors) {
+        return mirrors.stream()
+                .filter(mirror -> mirror.status() != DirectoryEntry.Status.DELISTED)
+                .map(mirror -> List.of(mirror.id(), mirror.key()))
+                .collect(Collectors.toSet());
     }
 
     /** Nothing shows which versions lie beyond a gap, so even a later version from the mirrors needs consent. */
@@ -93,15 +128,23 @@ final class RestorePlanner {
                     + (failure.recoverableVersion() == null ? "" : describeDiscard(failure.recoverableVersion())));
         }
         if (evidence.untrustedOffer() != null && options.rollForward() && options.discardAfterVersion() == null) {
-            throw new RefusalException(
-                    prependGap(("a mirror offers version %d with writes or directory changes after version %d, which"
-                                    + " either the origin or the stolen key signed. To keep the origin's, pass the data/store of the"
-                                    + " most current surviving node as --backup, or the origin's last root as --origin-root%s")
+            throw new RefusalException(prependGap(
+                    ("a mirror offers version %d with writes or directory changes after version %d, which" + " %s%s")
                             .formatted(
                                     evidence.untrustedOffer().version(),
                                     evidence.version(),
+                                    describeUntrustedSigner(),
                                     describeDiscard(evidence.version()))));
         }
+    }
+
+    private String describeUntrustedSigner() {
+        return evidence.isRecovery()
+                ? "either the origin or the stolen key signed. To keep the origin's, pass the data/store of the"
+                        + " most current surviving node as --backup, or the origin's last root as --origin-root"
+                : ("a key before key epoch %d signed, possibly after its replacement. To keep the origin's, add a mirror"
+                                + " with a version of that epoch as --mirror, or pass the data/store of a surviving node as --backup")
+                        .formatted(evidence.getKeyEpoch());
     }
 
     /** A mirror that offers nothing can hold a later version or key epoch than all others. */
@@ -155,6 +198,19 @@ final class RestorePlanner {
         }
     }
 
+    /** Only the nodes' configurations name the witnesses, and clients that require them would get no receipt. */
+    private void checkWitnessesKept() throws RefusalException {
+        Checkpoint checkpoint = evidence.checkpoint();
+        if (checkpoint != null
+                && checkpoint.countCosignatureLines() > 0
+                && options.spec().settings().witnesses() == null) {
+            throw new RefusalException(
+                    ("the last checkpoint of key epoch %d has the cosignatures of %d witness(es), but --spec"
+                                    + " names no witnesses. Copy \"witnesses\" from an origin.json or a released client.json into its \"settings\"")
+                            .formatted(checkpoint.keyEpoch(), checkpoint.countCosignatureLines()));
+        }
+    }
+
     /** Advises no restart if that would keep stolen secrets, or sign a second history because the log ends too early. */
     private String describeLogRecovery(LaterLog log) {
         Long minVersion = options.minVersion();
@@ -194,15 +250,22 @@ final class RestorePlanner {
 
     /** Returns a number above every signed version. After a restore on a fast clock, those exceed {@code now + margin}. */
     private long computeVersionBound() {
-        // A recovery resets the clients' floors, and the stolen key can have signed any number.
-        List<VersionHeader> offers = evidence.isRecovery() ? List.of() : evidence.offers();
-        long signingMillis = evidence.signingTime().toEpochMilli();
-        long margin = offers.stream()
-                .mapToLong(header -> header.version() - header.timestampMillis())
-                .reduce(Math.max(VERSION_MARGIN, evidence.version() - signingMillis), Math::max);
-        long latestMillis = offers.stream()
-                .mapToLong(VersionHeader::timestampMillis)
-                .reduce(Math.max(evidence.currentTime().toEpochMilli(), signingMillis), Math::max);
+        List<SignedVersion> versions = new ArrayList<>();
+        versions.add(
+                new SignedVersion(evidence.version(), evidence.signingTime().toEpochMilli()));
+        // A recovery resets the clients' floors, and the thief can have signed or logged any number.
+        if (!evidence.isRecovery()) {
+            evidence.offers()
+                    .forEach(header -> versions.add(new SignedVersion(header.version(), header.timestampMillis())));
+            evidence.endStates()
+                    .forEach(state -> versions.add(new SignedVersion(state.version(), state.timestampMillis())));
+        }
+        long margin = versions.stream()
+                .mapToLong(signed -> signed.version() - signed.timestampMillis())
+                .reduce(VERSION_MARGIN, Math::max);
+        long latestMillis = versions.stream()
+                .mapToLong(SignedVersion::timestampMillis)
+                .reduce(evidence.currentTime().toEpochMilli(), Math::max);
         return latestMillis + margin + 1;
     }
 }

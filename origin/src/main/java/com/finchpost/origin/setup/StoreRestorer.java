@@ -109,6 +109,17 @@ public final class StoreRestorer {
         store.sync();
     }
 
+    /** Makes only the directory of {@code store} that of {@code header}, and returns false if no source supplies it. */
+    boolean tryRestoreDirectory(MerkleStore store, VersionHeader header) throws InterruptedException {
+        try (StoreSnapshot snapshot = store.openSnapshot()) {
+            var _ = restoreDirectory(
+                    new FixedVersionTarget(store, header, snapshot.getTopTree(TreeId.DATA)), List.of());
+            return true;
+        } catch (IOException _) {
+            return false;
+        }
+    }
+
     /** Returns the body bytes of all requests and responses so far. */
     public long getTransferredBytes() {
         return runner.getTransferredBytes();

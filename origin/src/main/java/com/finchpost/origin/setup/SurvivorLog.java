@@ -3,6 +3,7 @@ package com.finchpost.origin.setup;
 import static java.util.Objects.requireNonNull;
 
 import com.finchpost.consensus.setup.LogReader;
+import com.finchpost.origin.control.RegisterMirror;
 import com.finchpost.origin.journal.OutcomeJournal;
 import com.finchpost.origin.log.LogEntry;
 import com.finchpost.origin.state.StateHead;
@@ -144,6 +145,12 @@ final class SurvivorLog {
         return Instant.ofEpochMilli(replayedMillis);
     }
 
+    /** A restored origin repeats the nodes' own commands, such as audit results. An enrolment uses up an invitation. */
+    private static boolean isRepeatedAfterRestore(LogEntry.Control control) {
+        return control.tokenHash() == null
+                && !(control.command() instanceof RegisterMirror registration && registration.invitationHash() != null);
+    }
+
     void addEntry(long index, byte @Nullable [] encoded) {
         hasGapSinceSeal |= index > lastIndex + 1;
         hasGap |= hasGapSinceSeal;
@@ -169,8 +176,7 @@ final class SurvivorLog {
                         lastChangeMillis = sealedMillis - 1;
                     }
                 }
-                // A restored origin repeats the nodes' own commands, such as audit results.
-                case LogEntry.Control control when control.tokenHash() == null -> {}
+                case LogEntry.Control control when isRepeatedAfterRestore(control) -> {}
                 case LogEntry.FormatUpgrade _, LogEntry.RootCheckpoint _ -> {}
                 // A seal by size can follow, with a timestamp 1 ms after the previous one.
                 case LogEntry.Batch batch -> idDigestsByMillis.put(sealedMillis++, OutcomeJournal.digestIds(batch));

@@ -2,17 +2,20 @@ package com.finchpost.origin.setup;
 
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import com.finchpost.files.StagingDirectory;
 import com.finchpost.origin.config.NetworkSpec;
 import com.finchpost.origin.integrity.StoreVerifier;
 import com.finchpost.origin.journal.RemovalJournal;
 import com.finchpost.origin.moderation.UnrecordedEdits;
+import com.finchpost.origin.state.LostVersions;
 import com.finchpost.origin.state.StateHead;
 import com.finchpost.origin.state.StateStore;
 import com.finchpost.origin.state.StoredVersion;
 import com.finchpost.protocol.VerificationException;
 import com.finchpost.protocol.codec.Hash;
+import com.finchpost.protocol.directory.DirectoryEntry;
 import com.finchpost.protocol.tree.TreeId;
 import com.finchpost.protocol.trust.TrustRoot;
 import com.finchpost.protocol.version.VersionHeader;
@@ -30,6 +33,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
@@ -41,6 +45,10 @@ final class WorkingCopy implements Closeable {
     private StateStore store;
     private final StateHead initialHead;
     private final TrustRoot initialTrustRoot;
+
+    /** The version that the source's metadata describes. The head of a restored store that never ran has a skipped number. */
+    private final long metadataVersion;
+
     private @Nullable VersionHeader recovered;
 
     /** If not null, the only version that {@link #rollForward} may adopt. */
@@ -57,6 +65,9 @@ final class WorkingCopy implements Closeable {
         void writeStore(Path directory) throws IOException;
     }
 
+    /** The versions that a replay has sealed, oldest first, and where its log ends. */
+    record ReplayedLog(List<VersionHeader> headers, SourceState endState) {}
+
     /** Creates the copy in a new directory under {@code parent}. */
     WorkingCopy(StoreSource source, Path parent) throws IOException {
         this.parent = parent;
@@ -66,6 +77,8 @@ final class WorkingCopy implements Closeable {
             ManifestCheck.checkTableFilesListed(staging.getPath());
             store = StateStore.open(staging.getPath());
             initialHead = store.readHead();
+            metadataVersion = LostVersions.findRecoveredVersion(store, initialHead.version())
+                    .orElse(initialHead.version());
             initialTrustRoot = store.readControlState().listTrustRoots().getLast();
         } catch (IOException | RuntimeException e) {
             staging.close();
@@ -104,6 +117,14 @@ final class WorkingCopy implements Closeable {
 
     Instant getSigningTime() {
         return Instant.ofEpochMilli(recovered == null ? initialHead.timestampMillis() : recovered.timestampMillis());
+    }
+
+    /**
+     * Returns the last version that the source shares with the mirrors' history, if the roll-forward has shown that an
+     * earlier restore lost the source's version. The metadata then describes writes that the records lack.
+     */
+    OptionalLong findDivergenceVersion() {
+        return LostVersions.findRecoveredVersion(store, metadataVersion);
     }
 
     boolean isLaterThan(WorkingCopy other) {
@@ -166,24 +187,29 @@ final class WorkingCopy implements Closeable {
     }
 
     /**
-     * Applies {@code log} up to its first gap, and returns the versions that it seals. {@link #getVersion} advances only
-     * with {@link #adoptCommittedVersion}.
+     * Applies {@code log} up to its first gap. {@link #getVersion} advances only with {@link #adoptCommittedVersion}.
+     *
+     * @param maxVersion if not null, the store gets no entry after the seal of this version
      */
-    List<VersionHeader> replaySurvivorLog(SurvivorLog log) throws IOException {
+    ReplayedLog replaySurvivorLog(SurvivorLog log, @Nullable Long maxVersion) throws IOException {
         store.close();
         List<VersionHeader> headers = new ArrayList<>();
+        SourceState endState;
         try (LogReplay replay = new LogReplay(
                 staging.getPath(),
-                Long.MAX_VALUE,
+                requireNonNullElse(maxVersion, Long.MAX_VALUE),
                 version -> headers.add(version.root().header()))) {
             log.readContiguousEntries(replay::applyEntry);
             replayedHeaders = List.copyOf(headers);
-            // The other nodes can have sealed and acknowledged the entries after this log's last seal.
-            replay.sealRemainingEntries();
+            endState = replay.getEndState();
+            if (maxVersion == null) {
+                // The other nodes can have sealed and acknowledged the entries after this log's last seal.
+                replay.sealRemainingEntries();
+            }
             replay.commitVersions();
         }
         store = StateStore.open(staging.getPath());
-        return replayedHeaders;
+        return new ReplayedLog(replayedHeaders, endState);
     }
 
     /** Adopts the newest replayed version that is known to be committed. Another leader can have reused later numbers. */
@@ -198,15 +224,16 @@ final class WorkingCopy implements Closeable {
     }
 
     /**
-     * Returns the newest offer that is later than {@link #getVersion} and differs from the store in either tree. The
-     * store's newest key epoch excludes no offer, because a replayed rotation can be uncommitted.
+     * Returns the newest offer up to {@code maxKeyEpoch} that is later than {@link #getVersion} and differs from the store
+     * in either tree. The store's newest key epoch excludes no offer, because a replayed rotation can be uncommitted.
      */
-    Optional<VersionHeader> findOfferWithLaterWrites(RestoreSources sources) {
+    Optional<VersionHeader> findOfferWithLaterWrites(RestoreSources sources, long maxKeyEpoch) {
         try (StoreSnapshot snapshot = store.records().openSnapshot()) {
             List<Hash> roots = List.of(
                     snapshot.getTopTree(TreeId.DATA).getRootHash(),
                     snapshot.getTopTree(TreeId.DIRECTORY).getRootHash());
             return sources.listHeadersSinceKeyEpoch(getKeyEpoch()).stream()
+                    .filter(header -> header.keyEpoch() <= maxKeyEpoch)
                     .filter(header ->
                             isNewerVersion(header) && !listRoots(header).equals(roots))
                     .findFirst();
@@ -232,6 +259,17 @@ final class WorkingCopy implements Closeable {
                 }
                 maxVersion = candidate.version() - 1;
             }
+        }
+    }
+
+    /** Returns the mirrors in the directory of {@code header}, or null if no source supplies it. It repairs a fork. */
+    @Nullable
+    List<DirectoryEntry> fetchMirrors(RestoreSources sources, VersionHeader header)
+            throws IOException, InterruptedException {
+        try (WorkingCopy fork = createFork()) {
+            return createRestorer(sources).tryRestoreDirectory(fork.store.records(), header)
+                    ? RestoreSources.readDirectory(fork.store, DirectoryEntry.MIRROR_PARTITION)
+                    : null;
         }
     }
 
@@ -302,8 +340,12 @@ final class WorkingCopy implements Closeable {
         List<VersionHeader> laterHeaders = selectTrustedHeaders(offers).reversed().stream()
                 .filter(header -> header.version() > target.version())
                 .toList();
-        new StoreRestorer(sources.getTransport(), offers.sourceUrls())
+        createRestorer(sources)
                 .restoreVersion(destination.records(), target, requireNonNull(baseSnapshot), laterHeaders);
+    }
+
+    private static StoreRestorer createRestorer(RestoreSources sources) {
+        return new StoreRestorer(sources.getTransport(), sources.getOffers().sourceUrls());
     }
 
     private void recoverNewestOffer(RestoreSources sources, @Nullable Long maxVersion)

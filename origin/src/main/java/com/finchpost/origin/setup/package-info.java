@@ -7,7 +7,8 @@
  * <ol>
  *   <li><b>Evidence.</b> {@code LocalSources} turns the archive and the backup into temporary {@code WorkingCopy}s, and
  *       only their trust chain is trusted. {@code RestoreSources} keeps the mirrors' signed claims of the newest key
- *       epoch. {@code EvidenceCollector} repairs the newest copy up to the newest claim.
+ *       epoch. {@code EvidenceCollector} repairs the newest copy up to the newest claim. If that shows that an earlier
+ *       restore lost the copy's version, the step is repeated from the last version that both histories share.
  *   <li><b>Plan.</b> {@code RestorePlanner} turns that evidence into a plan or a refusal, without side effects.
  *   <li><b>Effects.</b> Only {@code NetworkRestorer.applyPlan} writes node directories.
  * </ol>

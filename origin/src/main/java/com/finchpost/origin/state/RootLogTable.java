@@ -26,13 +26,17 @@ public final class RootLogTable {
     /** Appends {@code root} to the log of its key epoch, which starts with the trust roots of {@code control}. */
     public static void appendRoot(WriteTransaction transaction, ControlState control, SignedRoot root) {
         long keyEpoch = root.header().keyEpoch();
-        long size = readSize(transaction, keyEpoch);
         List<Bytes> entries = new ArrayList<>();
-        if (size == 0) {
+        if (readSize(transaction, keyEpoch) == 0) {
             control.listTrustRoots()
                     .forEach(trustRoot -> entries.add(trustRoot.note().getText()));
         }
         entries.add(root.note().getText());
+        appendEntries(transaction, keyEpoch, entries);
+    }
+
+    public static void appendEntries(WriteTransaction transaction, long keyEpoch, List<Bytes> entries) {
+        long size = readSize(transaction, keyEpoch);
         openLog(transaction, keyEpoch)
                 .appendEntries(size, entries)
                 .forEach((tile, content) ->

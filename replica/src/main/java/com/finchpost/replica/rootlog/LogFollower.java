@@ -44,7 +44,7 @@ public final class LogFollower {
     }
 
     /** A verified response. The entries of {@code proof} are consecutive. */
-    private record Update(PublishedCheckpoint published, LogProof proof) {}
+    public record Update(PublishedCheckpoint published, LogProof proof) {}
 
     public LogFollower(RootLogDirectory directory, HttpTransport transport, Consumer<ForkProof> forkListener) {
         this.directory = directory;
@@ -86,6 +86,7 @@ public final class LogFollower {
         long size = head == null ? 0 : head.getSize();
         PublishedCheckpoint stored = directory.readCheckpoint(keyEpoch);
         Update update = fetchUpdate(
+                transport,
                 url,
                 chain,
                 keyEpoch,
@@ -130,7 +131,7 @@ public final class LogFollower {
     /** Replaces the copy by one that starts at {@code firstIndex}, the start of a tile. */
     private boolean restartCopy(String url, List<TrustRoot> chain, long keyEpoch, long firstIndex)
             throws IOException, VerificationException, InterruptedException {
-        Update update = fetchUpdate(url, chain, keyEpoch, firstIndex + 1, 0);
+        Update update = fetchUpdate(transport, url, chain, keyEpoch, firstIndex + 1, 0);
         if (update == null || update.proof().entries().isEmpty()) {
             return false;
         }
@@ -139,7 +140,7 @@ public final class LogFollower {
             Tile tile = Tile.ofEntry(level, firstIndex);
             var prefix = new Tile.Prefix(tile, tile.computeWidth(firstIndex));
             if (prefix.width() > 0) {
-                byte[] hashes = fetchBody(url + LogEndpoints.formatLogPath(keyEpoch) + prefix.formatPath());
+                byte[] hashes = fetchBody(transport, url + LogEndpoints.formatLogPath(keyEpoch) + prefix.formatPath());
                 if (hashes.length != prefix.width() * Hash.BYTES) {
                     throw VerificationException.malformed(prefix.formatPath() + " has " + hashes.length + " bytes");
                 }
@@ -163,11 +164,13 @@ public final class LogFollower {
     }
 
     /** Returns null if the node has nothing beyond {@code size} entries with {@code cosignatureCount} cosignatures. */
-    private @Nullable Update fetchUpdate(
-            String url, List<TrustRoot> chain, long keyEpoch, long size, int cosignatureCount)
+    public static @Nullable Update fetchUpdate(
+            HttpTransport transport, String url, List<TrustRoot> chain, long keyEpoch, long size, int cosignatureCount)
             throws IOException, VerificationException, InterruptedException {
-        byte[] body = fetchBody(url + LogEndpoints.ENTRIES_PATH + "?epoch=" + keyEpoch + "&size=" + size
-                + "&cosignatures=" + cosignatureCount);
+        byte[] body = fetchBody(
+                transport,
+                url + LogEndpoints.ENTRIES_PATH + "?epoch=" + keyEpoch + "&size=" + size + "&cosignatures="
+                        + cosignatureCount);
         if (body.length == 0) {
             return null;
         }
@@ -193,7 +196,7 @@ public final class LogFollower {
         return new Update(published, proof);
     }
 
-    private byte[] fetchBody(String url) throws IOException, InterruptedException {
+    private static byte[] fetchBody(HttpTransport transport, String url) throws IOException, InterruptedException {
         HttpResponse response = transport.fetchResponse(HttpRequest.get(url).withMaxResponseBytes(LogProof.MAX_BYTES));
         if (response.status() != 200 && response.status() != 204) {
             throw new IOException("HTTP " + response.status());
@@ -201,7 +204,7 @@ public final class LogFollower {
         return response.body();
     }
 
-    private static List<Bytes> listTexts(List<LogProof.Entry> entries, long firstIndex) {
+    public static List<Bytes> listTexts(List<LogProof.Entry> entries, long firstIndex) {
         return entries.stream()
                 .filter(entry -> entry.index() >= firstIndex)
                 .map(LogProof.Entry::text)

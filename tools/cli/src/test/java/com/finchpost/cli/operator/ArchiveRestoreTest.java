@@ -15,6 +15,7 @@ import com.finchpost.origin.archive.ArchiveKey;
 import com.finchpost.origin.archive.ArchiveReader;
 import com.finchpost.origin.archive.ArchiveWriter;
 import com.finchpost.origin.archive.Archiver;
+import com.finchpost.origin.archive.Base;
 import com.finchpost.origin.archive.Timeline;
 import com.finchpost.origin.config.NetworkSpec;
 import com.finchpost.origin.config.OriginSettings;
@@ -22,10 +23,23 @@ import com.finchpost.origin.control.ControlCommand;
 import com.finchpost.origin.control.Credential;
 import com.finchpost.origin.control.OperatorCommand;
 import com.finchpost.origin.log.LogEntry;
+import com.finchpost.origin.log.LogFormat;
+import com.finchpost.origin.state.RootLogTable;
+import com.finchpost.origin.state.StateHead;
+import com.finchpost.origin.state.StateStore;
 import com.finchpost.protocol.VerificationException;
+import com.finchpost.protocol.codec.Bytes;
 import com.finchpost.protocol.codec.Hash;
+import com.finchpost.protocol.codec.Json;
+import com.finchpost.protocol.note.SigningKey;
+import com.finchpost.protocol.rootlog.Checkpoint;
+import com.finchpost.protocol.rootlog.PublishedCheckpoint;
+import com.finchpost.protocol.rootlog.WitnessKey;
+import com.finchpost.protocol.rootlog.WitnessPolicy;
 import com.finchpost.protocol.trust.TrustRoot;
 import com.finchpost.protocol.write.Operation;
+import com.finchpost.store.Durability;
+import com.finchpost.store.WriteTransaction;
 import com.google.common.collect.Iterables;
 import com.google.common.io.MoreFiles;
 import java.io.IOException;
@@ -34,6 +48,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.UUID;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -203,6 +218,118 @@ class ArchiveRestoreTest {
         }
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void earlierTimelineOrBackupReplacesTheOnlyBaseOfTheLastTimeline(boolean usesBackup) throws Exception {
+        runCommand("backup --output @newer-base" + ADMIN);
+        List<CommittedEntry> log = stopOrigin();
+        long backupVersion = readHead("newer-base").version();
+        List<Path> baseFiles = new ArrayList<>();
+        try (ArchiveWriter writer = createArchive(log.subList(0, findEndOfVersion(log, putVersion)))) {
+            addTimeline(writer, "newer-base");
+            writer.listTimelines()
+                    .forEach(timeline -> baseFiles.add(directory
+                            .resolve("archive")
+                            .resolve(timeline.bases().getFirst().getFileName())));
+        }
+        flipLastBit(baseFiles.getLast());
+
+        if (usesBackup) {
+            flipLastBit(baseFiles.getFirst());
+            String option = " --discard-after-version " + backupVersion;
+            assertFails(executeCommand(CONFIRMED_RESTORE + " --backup @newer-base"), "cannot read the base", option);
+            runCommand(RESTORE + " --backup @newer-base" + option);
+            assertThat(startRestoredOrigin()).contains("new.example").doesNotContain("defamatory");
+        } else {
+            assertGapNeedsConsent(baseFiles.getLast().getFileName().toString());
+        }
+    }
+
+    @Test
+    void commandIsInTheSealedStateOnceItIsAcknowledged() throws Exception {
+        origin.stopNodes();
+        Path configFile = directory.resolve("network/origin/origin.json");
+        Files.writeString(
+                configFile, Files.readString(configFile).replaceFirst("(version_interval_millis\\D+)100", "$12000"));
+        origin.startNodes(spec);
+
+        for (int index = 0; index < 3; index++) {
+            long version = origin.nodes.get("origin").getStatus().signedVersion();
+            switch (index) {
+                case 0 -> origin.admin.createCredential("contractor", Credential.Role.OPERATOR);
+                case 1 -> origin.admin.executeCommand(new OperatorCommand.RevokeCredential("contractor"));
+                default -> origin.admin.requestPurge();
+            }
+            assertThat(origin.nodes.get("origin").getStatus().signedVersion()).isGreaterThan(version);
+        }
+    }
+
+    @Test
+    void backupWithoutEditVersionsRefusesAConditionOnItsVersions() throws Exception {
+        runCommand("backup --output @old-backup" + ADMIN);
+        origin.stopNodes();
+        try (StateStore store = StateStore.open(directory.resolve("old-backup"));
+                WriteTransaction transaction = store.records().beginTransaction()) {
+            LogFormat.write(transaction, LogFormat.GUARDS);
+            transaction.deleteMetadataPrefix(Bytes.ofUtf8("edit/"));
+            transaction.commit(Durability.SYNC);
+        }
+        runCommand(RESTORE.replace("--archive @archive", "--backup @old-backup") + " --accept-data-loss");
+        startRestoredOrigin();
+        Files.writeString(
+                directory.resolve("edit.jsonl"),
+                "{\"if_unchanged_since\": %d, \"operations\": [%s]}".formatted(putVersion, Json.encodeLine(PUT)));
+
+        assertThat(executeCommand("write @edit.jsonl" + RESTORED_ADMIN).exitCode())
+                .isOne();
+
+        assertThat(runCommand("export" + RESTORED_ADMIN)).doesNotContain("defamatory");
+    }
+
+    @Test
+    void cosignedNetworkIsNotRestoredWithoutWitnesses() throws Exception {
+        SigningKey key = SigningKey.generate("witness.example");
+        Checkpoint checkpoint = Checkpoint.sign(spec.networkId(), 1, 1_000_000, Hash.digest(new byte[1]), key);
+        Checkpoint cosigned =
+                checkpoint.withNote(checkpoint.note().addSignature(WitnessKey.cosign(checkpoint, key, 1)));
+        origin.stopNodes();
+        try (StateStore store = StateStore.open(directory.resolve("base"));
+                WriteTransaction transaction = store.records().beginTransaction()) {
+            RootLogTable.writeCheckpoint(transaction, PublishedCheckpoint.sign(cosigned, key));
+            transaction.commit(Durability.SYNC);
+        }
+        String restore = RESTORE.replace("--archive @archive", "--backup @base") + " --accept-data-loss";
+
+        assertFails(executeCommand(restore), "cosignatures of 1 witness(es)", "--spec names no witnesses");
+
+        OriginSettings settings = spec.settings()
+                .withWitnesses(new WitnessPolicy(
+                        1, List.of(new WitnessPolicy.Member(WitnessKey.of(key).toString(), "http://127.0.0.1:1"))));
+        JsonFiles.writeFile(
+                directory.resolve("network.json"),
+                TestSpecs.createNetworkSpec(spec.origins(), List.of(), true, settings));
+        runCommand(restore);
+    }
+
+    @Test
+    void nextVersionExceedsThoseOfALaterTimeline() throws Exception {
+        runCommand("backup --output @newer-base" + ADMIN);
+        // That of an earlier restore on a fast clock.
+        long highVersion = System.currentTimeMillis() + Duration.ofDays(3).toMillis();
+        try (StateStore store = StateStore.open(directory.resolve("newer-base"))) {
+            store.writeInitialState(
+                    store.readControlState(), highVersion, store.readHead().timestampMillis());
+        }
+        try (ArchiveWriter writer = createArchive(stopOrigin())) {
+            addTimeline(writer, "newer-base");
+        }
+
+        String output = runCommand(RESTORE + " --discard-after-version " + putVersion);
+
+        assertThat(Long.parseLong(output.replaceFirst("(?s).*The next version is (\\d+).*", "$1")))
+                .isGreaterThan(highVersion);
+    }
+
     @Test
     void earlierVersionIsRestoredAfterTheLastKeyEpoch() throws Exception {
         rotateKey();
@@ -299,7 +426,8 @@ class ArchiveRestoreTest {
         createArchive(backupName.equals("base") ? log : log.subList(0, findEndOfVersion(log, putVersion)))
                 .close();
 
-        runCommand(CONFIRMED_RESTORE + " --backup @" + backupName);
+        assertThat(runCommand(CONFIRMED_RESTORE + " --backup @" + backupName))
+                .contains(backupName.equals("base") ? "stay valid" : "are void");
 
         assertThat(startRestoredOrigin()).contains("new.example").doesNotContain("defamatory");
         assertThat(runCommand("audit" + RESTORED_ADMIN)).contains("case-4711");
@@ -365,6 +493,18 @@ class ArchiveRestoreTest {
         return LogArchives.createArchive(directory, List.of(entries), directory.resolve("base"));
     }
 
+    private void addTimeline(ArchiveWriter writer, String backupName) throws IOException {
+        StateHead head = readHead(backupName);
+        writer.startTimeline(new UUID(0, 2), head.position().index() + 1);
+        writer.addBase(writer.listTimelines().getLast(), directory.resolve(backupName), head, new Base.Cutoff(0, 0));
+    }
+
+    private StateHead readHead(String backupName) throws IOException {
+        try (StateStore store = StateStore.open(directory.resolve(backupName))) {
+            return store.readHead();
+        }
+    }
+
     /** Returns the log. */
     private List<CommittedEntry> stopOrigin() throws IOException {
         origin.stopNodes();
@@ -418,7 +558,7 @@ class ArchiveRestoreTest {
         Files.write(file, content);
     }
 
-    private static void copyDirectory(Path source, Path target) throws IOException {
+    static void copyDirectory(Path source, Path target) throws IOException {
         for (Path path : MoreFiles.fileTraverser().depthFirstPreOrder(source)) {
             Files.copy(path, target.resolve(source.relativize(path)));
         }

@@ -1,5 +1,6 @@
 package com.finchpost.cli.operator;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 import static org.junit.jupiter.api.Assertions.assertThrows;
@@ -36,6 +37,7 @@ import com.finchpost.protocol.company.CompanyKeys;
 import com.finchpost.protocol.config.ClientConfig;
 import com.finchpost.protocol.directory.DirectoryEntry;
 import com.finchpost.protocol.note.SigningKey;
+import com.finchpost.protocol.rootlog.Checkpoint;
 import com.finchpost.protocol.tree.Mutation;
 import com.finchpost.protocol.tree.RecordKey;
 import com.finchpost.protocol.tree.TreeId;
@@ -588,6 +590,103 @@ class RestoreTest {
 
         OriginFixture.assertFails(refusal, "a mirror offers version", "--discard-after-version");
         runCommand(RESTORE + " --recovery --discard-after-version " + parseVersion(refusal.errors()));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"archive", "log", "mirror"})
+    void discardDoesNotReviveAMirrorWhoseRevocationASourceShows(String source) throws Exception {
+        enrolMirror("revoked", ADMIN);
+        runCommand("backup --output @backup" + ADMIN);
+        long backupVersion;
+        try (StateStore store = StateStore.open(directory.resolve("backup"))) {
+            backupVersion = store.readHead().version();
+        }
+        runCommand("admin revoke-mirror revoked" + ADMIN);
+        awaitMirror("first", writeEdit("takedown", DELETE, ADMIN));
+        origin.stopNodes();
+        String restore = RESTORE;
+        if (source.equals("archive")) {
+            var entries = LogArchives.readLog(directory.resolve("network/origin"));
+            LogArchives.createArchive(directory, List.of(entries), directory.resolve("backup"))
+                    .close();
+            restore = RESTORE.replace("--backup @backup", "--archive @archive") + " --recovery";
+        } else if (source.equals("log")) {
+            replaceStoreWithBackup("network");
+            restore = SURVIVOR_RESTORE + " --recovery";
+        }
+
+        assertThat(runCommand(
+                        restore + " --accept-data-loss --min-key-epoch 1 --discard-after-version " + backupVersion))
+                .contains("start delisted: revoked.");
+
+        origin = startOrigin("restored");
+        assertThat(origin.admin.fetchOverview().mirrors())
+                .filteredOn(mirror -> mirror.entry().status() == DirectoryEntry.Status.DELISTED)
+                .extracting(mirror -> mirror.entry().id())
+                .containsExactly("revoked");
+        assertThat(directory.resolve("restored/client.json")).content().doesNotContain("revoked");
+    }
+
+    @Test
+    void laterWritesOfAnEarlierKeyEpochAreDroppedOnlyExplicitly() throws Exception {
+        var _ = proposeKnownKey("");
+        loseOriginAfterTakedown();
+        long backupIndex;
+        try (StateStore store = StateStore.open(directory.resolve("backup"))) {
+            backupIndex = store.readHead().position().index();
+        }
+        var entries = LogArchives.readLog(directory.resolve("network/origin")).stream()
+                .filter(entry -> entry.position().index() <= backupIndex)
+                .toList();
+        LogArchives.createArchive(directory, List.of(entries), directory.resolve("backup"))
+                .close();
+        JsonFiles.writeFile(
+                MirrorConfig.readFile(directory.resolve("first/mirror.json")).resolvePath("trust.json"),
+                Map.of("format", 1, "trust_roots", List.of(Files.readString(directory.resolve("next.trust")))));
+        restartFirstMirror();
+        String restore = CONFIRMED_RESTORE.replace("--backup @backup", "--archive @archive");
+
+        CommandResult refusal = executeCommand(restore);
+
+        OriginFixture.assertFails(refusal, "a mirror offers version", "a key before key epoch 2");
+        runCommand(restore + " --discard-after-version " + parseVersion(refusal.errors()));
+    }
+
+    @Test
+    void enrolmentThatOnlyASurvivorsLogHasIsDroppedOnlyExplicitly() throws Exception {
+        String token = runCommand("admin invite --operator volunteer" + ADMIN).strip();
+        runCommand("backup --output @backup" + ADMIN);
+        enrolMirrorWithToken("late", token);
+        origin.stopNodes();
+        replaceStoreWithBackup("network");
+
+        OriginFixture.assertFails(executeCommand(SURVIVOR_RESTORE + " --accept-data-loss"), "has writes after version");
+    }
+
+    @Test
+    void mirrorsSupplyTheLogsOfRootsSinceTheBackup() throws Exception {
+        runCommand("backup --output @backup" + ADMIN);
+        runCommand("keys rotate" + ADMIN + OFFLINE_KEYS);
+        String originUrl = origin.nodes.get("origin").getUrl();
+        await().atMost(TIMEOUT)
+                .until(() -> fetchFromMirror("first", "/log/2/checkpoint").contains("/log/2")
+                        && fetchFromMirror("first", "/log/1/checkpoint")
+                                .equals(fetchText(originUrl + "/log/1/checkpoint")));
+        origin.stopNodes();
+        List<String> checkpoints = new ArrayList<>();
+        for (String path : List.of("/log/1/checkpoint", "/log/2/checkpoint")) {
+            checkpoints.add(fetchFromMirror("first", path));
+        }
+
+        runCommand(CONFIRMED_RESTORE);
+
+        origin = startOrigin("restored");
+        assertThat(fetchText(originUrl + "/log/1/checkpoint")).isEqualTo(checkpoints.getFirst());
+        assertThat(Checkpoint.decode(fetchText(originUrl + "/log/2/checkpoint").getBytes(UTF_8))
+                        .size())
+                .isGreaterThanOrEqualTo(
+                        Checkpoint.decode(checkpoints.getLast().getBytes(UTF_8)).size());
+        runCommand("monitor --config @restored/client.json --directory @monitor --from-key-epoch 1 --once");
     }
 
     @Test
@@ -1191,8 +1290,12 @@ class RestoreTest {
     }
 
     private void enrolMirror(String id, String adminOption) {
-        String token =
-                runCommand("admin invite --operator volunteer" + adminOption).strip();
+        enrolMirrorWithToken(
+                id,
+                runCommand("admin invite --operator volunteer" + adminOption).strip());
+    }
+
+    private void enrolMirrorWithToken(String id, String token) {
         int port = LoopbackPorts.findFreePort();
         runCommand(
                 "mirror join %s --id %s --url http://127.0.0.1:%d --listen 127.0.0.1:%d --region europe --directory @%s --enrol-only"
@@ -1393,9 +1496,11 @@ class RestoreTest {
     }
 
     private String fetchFromMirror(String id, String path) throws Exception {
-        return transport
-                .fetchResponse(HttpRequest.get(mirrors.get(id).getUrl() + path))
-                .getBodyText();
+        return fetchText(mirrors.get(id).getUrl() + path);
+    }
+
+    private String fetchText(String url) throws Exception {
+        return transport.fetchResponse(HttpRequest.get(url)).getBodyText();
     }
 
     private String lookUpOnRestoredOrigin() throws IOException {

@@ -1,0 +1,13 @@
+# A restored backup of log format 4 accepted any `if_unchanged_since`
+
+**Found by** an independent tester of the archive, a model.
+
+**Symptom.** A put that was conditional on a version before a takedown was acknowledged, and the review returned.
+
+**Cause.** A restore raises the log format without the upgrade entry, which is what marks the earlier edits as unrecorded.
+
+**Fix.** `StateStore.writeInitialState`, which every restore passes, sets that mark if the stored format lacks the edit tables.
+
+**Cost.** None.
+
+**Tests.** `ArchiveRestoreTest.backupWithoutEditVersionsRefusesAConditionOnItsVersions`. The tester's script waits for exactly log format 5, which a restore now skips; it was rerun waiting for format 6.
