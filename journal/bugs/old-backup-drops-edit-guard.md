@@ -6,7 +6,7 @@
 
 **Cause.** A restore raises the log format without the upgrade entry, which is what marks the earlier edits as unrecorded.
 
-**Fix.** `StateStore.writeInitialState`, which every restore passes, sets that mark if the stored format lacks the edit tables.
+**Fix.** Every restore calls `UnrecordedEdits.recordUpgrade`, as the upgrade does. That also covers the tables that format 6 adds.
 
 **Cost.** None.
 

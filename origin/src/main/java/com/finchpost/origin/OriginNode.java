@@ -336,7 +336,7 @@ public final class OriginNode implements AutoCloseable {
         @Override
         public byte[] handlePeerRequest(byte[] request) {
             if (ArchiveEndpoints.isPeerRequest(request)) {
-                return Json.encode(archiveTracker.getProgress());
+                return ArchiveEndpoints.answerPeerRequest(request, archiveTracker);
             }
             return LogFormatUpgrader.isProbe(request) ? request : Json.encode(clock.createReport());
         }

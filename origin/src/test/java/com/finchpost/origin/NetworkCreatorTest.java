@@ -4,17 +4,21 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.finchpost.origin.config.KnownMembers;
 import com.finchpost.origin.config.NetworkSpec;
+import com.finchpost.origin.config.NodeFiles;
 import com.finchpost.origin.config.OriginConfig;
 import com.finchpost.origin.setup.Genesis;
 import com.finchpost.origin.setup.NetworkCreator;
 import com.finchpost.store.bulk.ImportResult;
 import com.finchpost.store.bulk.InputRules;
+import com.google.common.io.MoreFiles;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
 import java.util.stream.Stream;
@@ -41,6 +45,21 @@ class NetworkCreatorTest {
                     .as(file.toString())
                     .isEqualTo("rw-------");
         }
+    }
+
+    @Test
+    void nodeDirectoryReplacesTheMembersOfAnEarlierNodeOnItsHost(@TempDir Path hostDirectory) throws IOException {
+        NodeFiles host = new NodeFiles(hostDirectory);
+        KnownMembers.writeMembers(
+                host, List.of(OriginCluster.createNodeSpec("lost").toMember()));
+        createNetwork(OriginCluster.RECORDS);
+
+        for (Path file : MoreFiles.listFiles(directory.resolve("origin-0"))) {
+            Files.copy(file, hostDirectory.resolve(file.getFileName()), StandardCopyOption.REPLACE_EXISTING);
+        }
+
+        assertThat(OriginConfig.readFile(host.getConfigFile()).toLogConfig().members())
+                .containsExactly(spec.origins().getFirst().toMember());
     }
 
     @Test

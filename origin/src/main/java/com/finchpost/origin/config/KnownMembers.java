@@ -41,8 +41,12 @@ public record KnownMembers(OriginConfig config) {
         List<Member> members = log.getStatus().members();
         var ids = indexById(members).keySet();
         if (ids.contains(config.id()) && !ids.equals(indexById(readMembers()).keySet())) {
-            JsonFiles.writeFile(config.getFiles().getMembersFile(), new MembersFile(MembersFile.FORMAT, members));
+            writeMembers(config.getFiles(), members);
         }
+    }
+
+    public static void writeMembers(NodeFiles files, List<Member> members) throws IOException {
+        JsonFiles.writeFile(files.getMembersFile(), new MembersFile(MembersFile.FORMAT, members));
     }
 
     private static Map<String, Member> indexById(List<Member> members) {

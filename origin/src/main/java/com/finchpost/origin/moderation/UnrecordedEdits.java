@@ -1,9 +1,11 @@
 package com.finchpost.origin.moderation;
 
+import com.finchpost.origin.log.LogFormat;
 import com.finchpost.protocol.codec.Bytes;
 import com.finchpost.store.StoreReader;
 import com.finchpost.store.WriteTransaction;
 import com.google.common.primitives.Longs;
+import java.util.stream.IntStream;
 
 /**
  * The last version whose edits {@link EditVersions} may lack: that of the upgrade to log format 5 or 6, or of a restore from
@@ -16,6 +18,14 @@ public final class UnrecordedEdits {
 
     public static void recordLastVersion(WriteTransaction store, long version) {
         store.putMetadata(KEY, Bytes.wrap(Longs.toByteArray(version)));
+    }
+
+    /** Records {@code version} if {@code newFormat} has a table of edits that {@code oldFormat} lacks. */
+    public static void recordUpgrade(WriteTransaction store, int oldFormat, int newFormat, long version) {
+        if (IntStream.of(LogFormat.EDIT_VERSIONS, LogFormat.TAKEDOWN_RECORDS)
+                .anyMatch(step -> oldFormat < step && newFormat >= step)) {
+            recordLastVersion(store, version);
+        }
     }
 
     public static boolean existAfter(StoreReader store, long version) {

@@ -25,6 +25,10 @@ import java.util.Map;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
+import com.finchpost.origin.moderation.UnrecordedEdits;
+import com.finchpost.origin.log.LogFormat;
+import com.finchpost.store.Durability;
+import com.finchpost.store.WriteTransaction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -163,6 +167,12 @@ public record NetworkRestorer(RestoreOptions options, Function<TrustRoot, NextEp
         }
         long lastSkippedVersion = plan.nextVersion() - 1;
         LostVersions.recordRange(store, plan.version(), lastSkippedVersion);
+        try (WriteTransaction transaction = store.records().beginTransaction()) {
+            // The restored store gets the latest log format without the entry of an upgrade.
+            UnrecordedEdits.recordUpgrade(
+                    transaction, LogFormat.read(transaction), LogFormat.LATEST, lastSkippedVersion);
+            transaction.commit(Durability.BUFFERED);
+        }
         // The timestamp is not this machine's, which would hold cluster time ahead if its clock were fast.
         store.writeInitialState(
                 control,

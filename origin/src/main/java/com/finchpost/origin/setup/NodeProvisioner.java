@@ -7,6 +7,7 @@ import com.finchpost.consensus.Member;
 import com.finchpost.consensus.PeerTls;
 import com.finchpost.files.DurableFiles;
 import com.finchpost.files.JsonFiles;
+import com.finchpost.origin.config.KnownMembers;
 import com.finchpost.origin.config.NetworkSpec;
 import com.finchpost.origin.config.NodeFiles;
 import com.finchpost.origin.config.NodeSpec;
@@ -109,6 +110,9 @@ public final class NodeProvisioner {
         authority.issueCertificate(
                 List.of(HostAndPort.fromString(node.peerAddress()).getHost()), tls.certificate(), tls.privateKey());
         secret.writeFile(files.getClusterSecretFile());
+        // Copied to a host that had a node before, it replaces that node's file, which would override the
+        // configuration.
+        KnownMembers.writeMembers(files, members);
         JsonFiles.writeFile(files.getConfigFile(), template.withNode(node.id(), ".", node.server(), cluster));
     }
 

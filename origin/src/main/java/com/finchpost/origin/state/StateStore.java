@@ -7,7 +7,6 @@ import com.finchpost.files.JsonFiles;
 import com.finchpost.origin.control.ControlState;
 import com.finchpost.origin.index.IndexBackfill;
 import com.finchpost.origin.log.LogFormat;
-import com.finchpost.origin.moderation.UnrecordedEdits;
 import com.finchpost.origin.outcome.OutcomeTable;
 import com.finchpost.protocol.config.ConfigFormat;
 import com.finchpost.protocol.tree.TreeId;
@@ -111,9 +110,6 @@ public record StateStore(MerkleStore records, TreeLayout initialLayout, ShardSiz
                             outcomes)
                     .write(transaction);
             LogIndexTable.clear(transaction, version);
-            if (version > 0 && LogFormat.read(transaction) < LogFormat.EDIT_VERSIONS) {
-                UnrecordedEdits.recordLastVersion(transaction, version);
-            }
             LogFormat.write(transaction, LogFormat.LATEST);
             // An import indexes every company. A restore can have records from after the stored cursor's version.
             IndexBackfill.resetCursor(transaction, /* isComplete= */ version == 0);

@@ -9,6 +9,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Set;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.rocksdb.ColumnFamilyDescriptor;
 import org.rocksdb.ColumnFamilyOptions;
@@ -25,6 +26,8 @@ public final class ManifestCheck {
     /** RocksDB creates this file when it opens a directory for writing. A checkpoint has none. */
     private static final String LOCK_FILE_NAME = "LOCK";
 
+    private static final Pattern TABLE_FILE_NAME = Pattern.compile("[0-9]+\\.sst");
+
     private ManifestCheck() {}
 
     /** Throws if the MANIFEST omits a table file. Exempts a store that has run, where a crash leaves such files. */
@@ -34,7 +37,8 @@ public final class ManifestCheck {
         }
         Set<Path> listedNames = readTableFileNames(directory);
         for (Path file : MoreFiles.listFiles(directory)) {
-            if (file.toString().endsWith(".sst") && !listedNames.contains(file.getFileName())) {
+            if (TABLE_FILE_NAME.matcher(file.getFileName().toString()).matches()
+                    && !listedNames.contains(file.getFileName())) {
                 throw new IOException("the store's MANIFEST is damaged or truncated: it omits " + file.getFileName());
             }
         }

@@ -264,13 +264,14 @@ class ArchiveRestoreTest {
         }
     }
 
-    @Test
-    void backupWithoutEditVersionsRefusesAConditionOnItsVersions() throws Exception {
+    @ParameterizedTest
+    @ValueSource(ints = {LogFormat.GUARDS, LogFormat.EDIT_VERSIONS})
+    void backupWithoutEditVersionsRefusesAConditionOnItsVersions(int logFormat) throws Exception {
         runCommand("backup --output @old-backup" + ADMIN);
         origin.stopNodes();
         try (StateStore store = StateStore.open(directory.resolve("old-backup"));
                 WriteTransaction transaction = store.records().beginTransaction()) {
-            LogFormat.write(transaction, LogFormat.GUARDS);
+            LogFormat.write(transaction, logFormat);
             transaction.deleteMetadataPrefix(Bytes.ofUtf8("edit/"));
             transaction.commit(Durability.SYNC);
         }

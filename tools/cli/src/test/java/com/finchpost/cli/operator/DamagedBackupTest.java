@@ -7,6 +7,7 @@ import com.finchpost.cli.CommandResult;
 import com.finchpost.origin.StoreDamage;
 import com.finchpost.origin.state.StateStore;
 import com.finchpost.protocol.write.Operation;
+import com.google.common.io.MoreFiles;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -36,6 +37,19 @@ class DamagedBackupTest {
 
         OriginFixture.assertFails(result, "the backup is damaged");
         assertThat(directory.resolve("restored")).isEmptyDirectory();
+    }
+
+    @Test
+    void attributeFilesOfMacOsAreNoDamage() throws Exception {
+        Path backup = directory.resolve("backup");
+        try (OriginFixture origin = new OriginFixture(directory).startNetwork(StoreDamage.createRecords())) {
+            origin.runSuccessfully("backup", "--output=" + backup);
+        }
+        for (Path file : MoreFiles.listFiles(backup)) {
+            Files.write(backup.resolve("._" + file.getFileName()), new byte[4096]);
+        }
+
+        CommandResult.runSuccessfully("backup", "verify", backup);
     }
 
     @Test

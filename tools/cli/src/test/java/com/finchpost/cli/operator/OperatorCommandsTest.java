@@ -377,7 +377,9 @@ class OperatorCommandsTest {
 
         String stoppedId = leader.equals("a") ? "b" : "a";
         OriginConfig stopped = OriginConfig.readFile(directory.resolve("network", stoppedId, "origin.json"));
-        await().atMost(TIMEOUT).until(() -> Files.exists(stopped.getFiles().getMembersFile()));
+        await().atMost(TIMEOUT)
+                .until(() -> stopped.toLogConfig().members().stream()
+                        .noneMatch(member -> member.id().equals(leader)));
         origins.stopNode(stoppedId);
         awaitSpread(runCommand("review takedown shop.example 10" + ADMIN));
         assertThat(lookupOnMirror()).contains("4.5").doesNotContain("defamatory");

@@ -49,8 +49,16 @@ final class StoreComparison {
             List.of("key-epoch/", "credential/", "invitation/", "mirror/", "sharding", "root-log/");
 
     /** Mirrors do not replicate these tables. {@code unrecorded-edits} makes the conditions that need them fail. */
-    private static final List<String> UNREPLICATED_ROWS =
-            List.of("audit/", "company/", "command-reply/", "retired-token/", "region/", "edit/", "unrecorded-edits");
+    private static final List<String> UNREPLICATED_ROWS = List.of(
+            "audit/",
+            "company/", "seller/",
+            "command-reply/",
+            "retired-token/",
+            "region/",
+            "edit/",
+            "company-edit/",
+            "withdrawn/",
+            "unrecorded-edits");
 
     /** A roll-forward rebuilds these tables from digests, in another form. The probes compare their effect. */
     private static final List<String> REBUILT_ROWS = List.of(
