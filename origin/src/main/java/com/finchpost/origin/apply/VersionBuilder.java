@@ -168,10 +168,7 @@ final class VersionBuilder {
     }
 
     void upgradeLogFormat(int format) {
-        if (IntStream.of(LogFormat.EDIT_VERSIONS, LogFormat.TAKEDOWN_RECORDS)
-                .anyMatch(step -> logFormat < step && format >= step)) {
-            UnrecordedEdits.recordLastVersion(committer.getTransaction(), head.version() + 1);
-        }
+        UnrecordedEdits.recordUpgrade(committer.getTransaction(), logFormat, format, head.version() + 1);
         if (logFormat < LogFormat.ALIAS_SELLERS && format >= LogFormat.ALIAS_SELLERS) {
             SellerIndex.completeIndex(committer.getTransaction());
             indexBackfill.restart();

@@ -11,12 +11,16 @@ import com.finchpost.origin.control.MirrorRecord;
 import com.finchpost.origin.control.NextEpoch;
 import com.finchpost.origin.control.Sharding;
 import com.finchpost.origin.journal.OutcomeJournal;
+import com.finchpost.origin.log.LogFormat;
+import com.finchpost.origin.moderation.UnrecordedEdits;
 import com.finchpost.origin.state.LostVersions;
 import com.finchpost.origin.state.StateStore;
 import com.finchpost.protocol.VerificationException;
 import com.finchpost.protocol.config.Coordinates;
 import com.finchpost.protocol.directory.DirectoryEntry;
 import com.finchpost.protocol.trust.TrustRoot;
+import com.finchpost.store.Durability;
+import com.finchpost.store.WriteTransaction;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.HashMap;
@@ -25,10 +29,6 @@ import java.util.Map;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
-import com.finchpost.origin.moderation.UnrecordedEdits;
-import com.finchpost.origin.log.LogFormat;
-import com.finchpost.store.Durability;
-import com.finchpost.store.WriteTransaction;
 import org.jspecify.annotations.Nullable;
 
 /**

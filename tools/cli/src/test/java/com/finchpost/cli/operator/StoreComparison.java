@@ -51,7 +51,8 @@ final class StoreComparison {
     /** Mirrors do not replicate these tables. {@code unrecorded-edits} makes the conditions that need them fail. */
     private static final List<String> UNREPLICATED_ROWS = List.of(
             "audit/",
-            "company/", "seller/",
+            "company/",
+            "seller/",
             "command-reply/",
             "retired-token/",
             "region/",
