@@ -140,6 +140,14 @@ public record Receipt(
                     "%d of the configured witnesses have cosigned the checkpoint, expected %d; if they have changed, use the client.json of that time"
                             .formatted(cosigners.size(), witnesses.quorum()));
         }
+        if (cosigners.isEmpty() && mayBeRecoveredFrom(signer, config.decodeTrustRoot())) {
+            throw new VerificationException(
+                    RejectionReason.BAD_TRUST_CHAIN,
+                    "only the key of key epoch %d vouches for this receipt, and client.json, of key epoch %d, does not rule out that it was stolen and recovered from; if you have had the receipt since key epoch %1$d, use the client.json of that time"
+                            .formatted(
+                                    signer.getKeyEpoch(),
+                                    config.decodeTrustRoot().getKeyEpoch()));
+        }
         return new Contents(
                 decoded.getRoot(),
                 resolution,
@@ -149,5 +157,11 @@ public record Receipt(
                 proof.checkpoint(),
                 proof.entries().getFirst().index(),
                 cosigners);
+    }
+
+    /** A thief can sign in a past key epoch for ever. Only a rotation directly after it shows that nobody has declared a theft. */
+    private static boolean mayBeRecoveredFrom(TrustRoot signer, TrustRoot trusted) {
+        long laterEpochCount = trusted.getKeyEpoch() - signer.getKeyEpoch();
+        return laterEpochCount > 1 || (laterEpochCount == 1 && trusted.policy().recovery());
     }
 }
