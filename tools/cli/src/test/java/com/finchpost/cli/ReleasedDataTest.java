@@ -19,6 +19,7 @@ import com.finchpost.protocol.company.CompanyKeys;
 import com.finchpost.protocol.config.AdminConfig;
 import com.finchpost.protocol.config.ClientConfig;
 import com.finchpost.protocol.directory.NodeAddress;
+import com.finchpost.protocol.index.IndexKeys;
 import com.finchpost.protocol.proof.Answer;
 import com.finchpost.protocol.proof.Query;
 import com.finchpost.protocol.proof.RangeResult;
@@ -30,10 +31,8 @@ import com.finchpost.store.MerkleStore;
 import com.finchpost.store.StoreOptions;
 import com.finchpost.store.StoreSnapshot;
 import com.finchpost.transport.EventLoops;
-import com.finchpost.transport.LoopbackPorts;
 import com.google.common.collect.Streams;
 import com.google.common.io.Closer;
-import com.google.common.io.MoreFiles;
 import com.google.common.io.Resources;
 import java.io.IOException;
 import java.net.URI;
@@ -45,14 +44,10 @@ import java.time.Instant;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.Base64;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import java.util.zip.ZipEntry;
-import java.util.zip.ZipFile;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -70,11 +65,10 @@ import tools.jackson.databind.node.ObjectNode;
 
 /** Opens the files that src/test/releases/create-fixture made with each release, and compares with its output. */
 @ParameterizedClass
-@ValueSource(strings = {"0.1.0", "0.2.0", "0.3.0", "0.4.0", "0.5.0", "0.6.0"})
+@ValueSource(strings = {"0.1.0", "0.2.0", "0.3.0", "0.4.0", "0.5.0", "0.6.0", "0.6.0-format-5"})
 @Tag("integration")
 class ReleasedDataTest {
     private static final Duration TIMEOUT = Duration.ofSeconds(90);
-    private static final Pattern FIXTURE_PORT = Pattern.compile("(?<=127\\.0\\.0\\.1:)174[56]\\d");
     private static final int BUCKET_BITS = 6;
     private static final int COMPANY_COUNT = 13;
 
@@ -100,30 +94,7 @@ class ReleasedDataTest {
     @BeforeEach
     void extractFixture() throws IOException {
         resources.register(runtime::close);
-        Map<String, Integer> freePorts = new HashMap<>();
-        try (ZipFile archive = new ZipFile("src/test/releases/" + release + ".zip")) {
-            for (ZipEntry entry :
-                    archive.stream().filter(each -> !each.isDirectory()).toList()) {
-                Path file =
-                        (entry.getName().startsWith("run/") ? runtimeDirectory : directory).resolve(entry.getName());
-                MoreFiles.createParentDirectories(file);
-                Files.copy(archive.getInputStream(entry), file);
-                // An unchanged enrolment.json makes the mirror report its new URL.
-                if (entry.getName().contains(".json") && !file.endsWith("enrolment.json")) {
-                    String text = Files.readString(file)
-                            .replace(
-                                    "RUNTIME_DIRECTORY",
-                                    runtimeDirectory.resolve("run").toString());
-                    Files.writeString(
-                            file,
-                            FIXTURE_PORT
-                                    .matcher(text)
-                                    .replaceAll(port -> freePorts
-                                            .computeIfAbsent(port.group(), _ -> LoopbackPorts.findFreePort())
-                                            .toString()));
-                }
-            }
-        }
+        ReleaseFixtures.extractFixture(release, directory, runtimeDirectory);
     }
 
     @AfterEach
@@ -186,6 +157,9 @@ class ReleasedDataTest {
             Map<Boolean, List<String>> valuesByIsJournal = IntStream.range(0, 1 << BUCKET_BITS)
                     .boxed()
                     .flatMap(bucket -> snapshot.readRecords(TreeId.DATA, bucket).entrySet().stream())
+                    .filter(record ->
+                            JournalPartitions.isJournalPartition(record.getKey().partitionHash())
+                                    || !IndexKeys.isDerived(record.getKey().sortKey()))
                     .collect(Collectors.partitioningBy(
                             record -> JournalPartitions.isJournalPartition(
                                     record.getKey().partitionHash()),
