@@ -341,6 +341,7 @@ paths:
       parameters:
         - {name: company, in: query, description: Only aliases with this name or target, schema: {type: string}}
         - {name: after, in: query, description: The last alias of the previous page, schema: {type: string}}
+        - {name: sellers, in: query, description: '1 adds hidden_seller, a seller of the alias that has records', schema: {type: integer}}
       responses:
         '200':
           description: At most 5,000 aliases; fewer end the list
@@ -352,7 +353,7 @@ paths:
                 properties:
                   aliases:
                     type: array
-                    items: {type: object, required: [alias, target], properties: {alias: {type: string}, target: {type: string}}}
+                    items: {type: object, required: [alias, target], properties: {alias: {type: string}, target: {type: string}, hidden_seller: {type: string}}}
         4XX: {$ref: '#/components/responses/Refused'}
         5XX: {$ref: '#/components/responses/Unavailable'}
   /v1/admin/removed-keys:

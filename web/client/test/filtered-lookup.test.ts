@@ -136,6 +136,12 @@ for (const index of ['none', 'partial'] as const) {
   });
 }
 
+it('an index that still has a deprecated language code is not used', async () => {
+  const reviews = [...createReviews(20), { id: 2000, rating: 1, language: 'iw' }];
+  const client = await openClient(createTree(reviews, 'complete'));
+  await assert.rejects(client.lookupFiltered(COMPANY, { language: 'he' }), NotIndexedError);
+});
+
 it('an invalid filter or limit is refused', async () => {
   const client = await openClient(createTree([], 'none'));
   await assert.rejects(client.lookupFiltered(COMPANY, { rating: 4.5 }), /rating is 4.5/);

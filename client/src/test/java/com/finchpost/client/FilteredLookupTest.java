@@ -109,6 +109,16 @@ class FilteredLookupTest {
     }
 
     @Test
+    void indexThatStillHasADeprecatedLanguageCodeIsNotUsed() {
+        putReviews(20);
+        putReview("review/2000", new ReviewFacets(1, "iw"));
+        writeIndex(null);
+
+        assertThatThrownBy(() -> fetchPage(new ReviewFilter(null, "he"), 1, null))
+                .isInstanceOf(NotIndexedException.class);
+    }
+
+    @Test
     void companyThatGetsItsIndexBetweenTheQueriesIsReadThroughIt() throws Exception {
         putReviews(19);
         queryListener = () -> {
