@@ -8,6 +8,6 @@
 
 **Fix.** A search records the pairs that have failed, and gives a relay its untried gateways first. While a responding relay has some, its failure does not end the search. It keeps its penalty, so other relays still come first.
 
-**Cost.** A private lookup that cannot succeed can last 60 s instead of 15 s.
+**Cost.** A private lookup that cannot succeed lasts until its pairs have failed, up to 60 s instead of 15 s.
 
 **Tests.** `PrivateLookupTest.lastGatewayOfARelayIsReached`, `PairSelectorTest`, and "reaches the only working gateway" in `private-lookup.test.ts`.

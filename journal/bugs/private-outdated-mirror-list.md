@@ -6,8 +6,8 @@
 
 **Cause.** It read only the entries of the eight, and its refresh from the origin waited for a timer.
 
-**Fix.** If those entries yield no gateway, the client reads the directory's first page. A search that has asked eight relays, or all, refreshes a page from the origin, at most once a minute.
+**Fix.** If those entries yield no gateway, the client reads the directory's first page. A search that eight relays have failed, or all, refreshes a page from the origin, at most once a minute. A first version counted deferred relays too, and so refreshed while a healthy pair was only waiting.
 
 **Cost.** One more request to such a relay, and up to one page a minute from the origin for a client whose private lookups are failing.
 
-**Tests.** "finds a newer gateway" in `private-lookup.test.ts`. The Java client and the refresh from the origin have no test of their own.
+**Tests.** "finds a newer gateway" in `private-lookup.test.ts`. `PrivateLookupTest.clientWhoseMirrorsAreGoneFindsAPair` covers the refresh from the origin. The first page has no test in Java.

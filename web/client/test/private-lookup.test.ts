@@ -185,6 +185,18 @@ describe('a private client', { concurrency: true }, () => {
     assert.equal(new Set(relayIds).size, 2);
   });
 
+  it('ends its search when every pair has failed', async (context) => {
+    const fleet = new PrivateFleet([{}, {}]);
+    const parameters = { unreachableSearchMillis: 0, busySearchMillis: 600_000 };
+    const client = await fleet.openPrivateClient(context, { parameters });
+    fleet.interceptRelay = () => createResponse(new Uint8Array(), 424);
+
+    const signal = AbortSignal.timeout(120_000);
+    await assert.rejects(client.lookupCompanies(['shop.example'], { signal }), LookupError);
+    const relayed = fleet.requests.filter(({ path }) => path.startsWith('/v1/relay/'));
+    assert.equal(new Set(relayed.map(({ nodeId }) => nodeId)).size, 2);
+  });
+
   it('asks for no more filtered reviews than fit a response', async (context) => {
     const fleet = new PrivateFleet();
     const client = await fleet.openPrivateClient(context);

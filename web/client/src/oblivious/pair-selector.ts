@@ -121,8 +121,11 @@ export class PairSelector {
     this.#getRelay(entry.relayUrl).signedEntry = entry;
   }
 
-  countRelays(): number {
-    return this.#relaysByUrl.size;
+  /** Counts the relays that have failed with a gateway, or have been asked for their gateways without a result. */
+  countFailedRelays(): number {
+    return [...this.#relaysByUrl].filter(([url, { entry, failedGatewayUrls }]) =>
+      entry ? failedGatewayUrls.length > 0 : !this.#blockedUrls.has(url),
+    ).length;
   }
 
   #deferRelay(relayUrl: string): DeferralError {

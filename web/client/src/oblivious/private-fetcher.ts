@@ -32,7 +32,7 @@ const MAX_RESPONSE_BYTES = (4 << 20) + 32;
 export const MAX_PRIVATE_FILTERED_LIMIT = 25;
 /** A gateway that is a version behind has usually caught up by the second request. */
 const MAX_REQUEST_COUNT = 2;
-/** A search that has asked this many relays, or all, reads the directory at the origin: the known ones may be gone. */
+/** A search that this many relays have failed, or all, reads the directory at the origin: the known ones may be gone. */
 const MIN_RELAYS_BEFORE_REFRESH = 8;
 
 /** What an attempt has learned about a failure. */
@@ -159,7 +159,7 @@ export class PrivateFetcher {
     const { time, trustStore } = context;
     const { node: relay } = attempt;
     if (relay.role === 'origin') {
-      const relayCount = pairs.countRelays();
+      const relayCount = pairs.countFailedRelays();
       if (relayCount >= MIN_RELAYS_BEFORE_REFRESH || relayCount >= getDirectory().mirrors.length)
         refreshDirectory(relay);
       throw new TransportError('unreachable', 'an origin node relays no private lookups');

@@ -191,13 +191,14 @@ export class PolicyContext {
   recordFailure(search: Search, attempt: Attempt, failure: Failure): void {
     const { node } = attempt;
     const failureCount = search.countFailures(node) + 1;
-    const firstFailedMillis =
-      search.failuresByUrl.get(node.url)?.firstFailedMillis ?? this.nowMillis;
+    const earlier = search.failuresByUrl.get(node.url);
+    const firstFailedMillis = earlier?.firstFailedMillis ?? this.nowMillis;
     this.removeAttempt(search, attempt);
     search.failuresByUrl.delete(node.url);
     search.failuresByUrl.set(node.url, {
       node,
-      failure,
+      // A deferral must not prolong the search for a node that has already failed it.
+      failure: failure.kind === 'deferred' && earlier ? earlier.failure : failure,
       failureCount,
       firstFailedMillis,
       failedMillis: this.nowMillis,

@@ -147,8 +147,13 @@ public final class PairSelector {
         getRelay(entry.relayUrl()).signedEntry = entry;
     }
 
-    synchronized int countRelays() {
-        return relaysByUrl.size();
+    /** Counts the relays that have failed with a gateway, or have been asked for their gateways without a result. */
+    synchronized long countFailedRelays() {
+        return relaysByUrl.entrySet().stream()
+                .filter(relay -> relay.getValue().entry == null
+                        ? !blockedUrls.contains(relay.getKey())
+                        : !relay.getValue().failedGatewayUrls.isEmpty())
+                .count();
     }
 
     private AttemptException deferRelay(String relayUrl) {

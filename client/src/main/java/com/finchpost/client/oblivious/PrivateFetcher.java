@@ -50,7 +50,7 @@ public final class PrivateFetcher {
     /** A gateway that is a version behind has usually caught up by the second request. */
     private static final int MAX_REQUEST_COUNT = 2;
 
-    /** A search that has asked this many relays, or all, reads the directory at the origin: the known ones may be gone. */
+    /** A search that this many relays have failed, or all, reads the directory at the origin: the known ones may be gone. */
     private static final int MIN_RELAYS_BEFORE_REFRESH = 8;
 
     /** The checks of time and floor that every answer passes. */
@@ -157,7 +157,7 @@ public final class PrivateFetcher {
         NodeAddress relay = attempt.getNode();
         NodeDirectory nodes = directory.get();
         if (nodes.getOrigins().contains(relay)) {
-            if (pairs.countRelays() >= Math.min(nodes.getMirrors().size(), MIN_RELAYS_BEFORE_REFRESH)) {
+            if (pairs.countFailedRelays() >= Math.min(nodes.getMirrors().size(), MIN_RELAYS_BEFORE_REFRESH)) {
                 directoryRefresher.accept(relay);
             }
             throw AttemptException.ofUnavailable("an origin node relays no private lookups");

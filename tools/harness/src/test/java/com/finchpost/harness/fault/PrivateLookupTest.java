@@ -49,6 +49,9 @@ import com.finchpost.transport.EventLoops;
 import com.google.common.collect.Lists;
 import java.io.IOException;
 import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.Socket;
+import java.net.URI;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -347,6 +350,22 @@ class PrivateLookupTest {
         try (FinchpostClient client =
                 createBuilder(config.withNodes(config.origins(), List.of())).build()) {
             assertReviews(client.lookupCompany(DATASET.getCompany(0), 20).join(), 0);
+        }
+    }
+
+    @Test
+    void clientWhoseMirrorsAreGoneFindsAPair() throws IOException {
+        ClientConfig config = cluster.getClientConfig();
+        NodeAddress known = config.mirrors().getFirst();
+        // A bound socket that does not listen refuses every connection.
+        try (Socket socket = new Socket()) {
+            socket.bind(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0));
+            String url = URI.create(known.url()).getScheme() + "://127.0.0.1:" + socket.getLocalPort();
+            List<NodeAddress> gone = List.of(new NodeAddress("gone", url, known.region(), 1));
+            try (FinchpostClient client =
+                    createBuilder(config.withNodes(config.origins(), gone)).build()) {
+                assertReviews(client.lookupCompany(DATASET.getCompany(0), 20).join(), 0);
+            }
         }
     }
 
