@@ -16,6 +16,8 @@ So it may use both as relays of dead gateways, or both as gateways of lying rela
 **The rule.** An attempt without a permitted pair is deferred: nothing is sent, and the policy records nothing about the node but a delay of one round. A relay repeats a failed pair until it has failed three times, or been silent twice.
 After that it pauses if an untried pair is waiting for a role. A role ends when it has been unused for 5 s, the search has started no new pair for 5 s, and the policy returns to a relay that was deferred before.
 
+A first version stopped counting a relay as waiting when its attempt began. Another relay of the same round then renewed its roles every time, and a test failed after 60 s.
+
 **What remains.** After such a pause a mirror can see the other half, and match the two by time, as it can across two lookups. In a network of two mirrors, a gateway can bring that about by refusing three times.
 Time proofs, directory reads and preflights follow the policy's choice of relay and take no role. Each query of a lookup is a search of its own. A gateway knows only its own relay, so it may ask another attempt's relay as a holder.
 

@@ -44,6 +44,7 @@ class RelayState {
 export class PairSelector {
   readonly #leasesByOperator = new Map<string, Lease>();
   readonly #relaysByUrl = new Map<string, RelayState>();
+  readonly #gatewayOperatorsByUrl = new Map<string, string>();
   /** The relays with an untried pair that the present roles forbid. */
   readonly #blockedUrls = new Set<string>();
   /** Until when the search counts as progressing, because it has started a new pair. */
@@ -59,9 +60,14 @@ export class PairSelector {
       for (const [holder, { pendingCount, expiryMs }] of this.#leasesByOperator)
         if (pendingCount === 0 && nowMs >= expiryMs) this.#leasesByOperator.delete(holder);
     }
-    this.#blockedUrls.delete(relayUrl);
+    operator ??= this.#gatewayOperatorsByUrl.get(relayUrl);
     if (operator !== undefined && this.#hasRole(operator, 'gateway'))
       throw this.#deferRelay(relayUrl);
+  }
+
+  /** Stops the other relays from pausing for this one, which no longer waits for a role. */
+  unblockRelay(relayUrl: string): void {
+    this.#blockedUrls.delete(relayUrl);
   }
 
   /**
@@ -77,6 +83,7 @@ export class PairSelector {
   ): Gateway {
     const relay = this.#getRelay(entry.relayUrl);
     relay.entry = entry;
+    this.unblockRelay(entry.relayUrl);
     this.checkRelay(entry.relayUrl, entry.operator, nowMs);
     const permitted = entry.gateways.filter(({ operator }) => !this.#hasRole(operator, 'relay'));
     const minFailureCount = Math.min(...permitted.map((gateway) => relay.countFailures(gateway)));
@@ -91,6 +98,7 @@ export class PairSelector {
     if (minFailureCount === 0) this.#progressEndMs = nowMs + ROLE_TIMEOUT_MS;
     this.#getLease(entry.operator, 'relay').pendingCount++;
     this.#getLease(gateway.operator, 'gateway').pendingCount++;
+    this.#gatewayOperatorsByUrl.set(gateway.url, gateway.operator);
     return gateway;
   }
 

@@ -177,6 +177,7 @@ export class PrivateFetcher {
       ? pairs.findSignedEntry(relay.url)
       : findConfiguredGateways(relay, getDirectory(), configuredGateways, day, keyEpoch);
     if (!entry || BigInt(entry.keyEpoch) < keyEpoch) {
+      pairs.unblockRelay(relay.url);
       entry = await this.#readGateways(context, attempt, day);
       pairs.putSignedEntry(entry);
     }

@@ -71,6 +71,7 @@ public final class PairSelector {
 
     private final Map<String, Lease> leasesByOperator = new HashMap<>();
     private final Map<String, RelayState> relaysByUrl = new HashMap<>();
+    private final Map<String, String> gatewayOperatorsByUrl = new HashMap<>();
 
     /** The relays with an untried pair that the present roles forbid. */
     private final Set<String> blockedUrls = new HashSet<>();
@@ -83,10 +84,15 @@ public final class PairSelector {
         if (getRelay(relayUrl).wasDeferred && nowMillis >= progressEndMillis) {
             leasesByOperator.values().removeIf(lease -> lease.pendingCount == 0 && nowMillis >= lease.expiryMillis);
         }
-        blockedUrls.remove(relayUrl);
-        if (operator != null && hasRole(operator, Role.GATEWAY)) {
+        String knownOperator = operator != null ? operator : gatewayOperatorsByUrl.get(relayUrl);
+        if (knownOperator != null && hasRole(knownOperator, Role.GATEWAY)) {
             throw deferRelay(relayUrl);
         }
+    }
+
+    /** Stops the other relays from pausing for this one, which no longer waits for a role. */
+    synchronized void unblockRelay(String relayUrl) {
+        blockedUrls.remove(relayUrl);
     }
 
     /**
@@ -98,6 +104,7 @@ public final class PairSelector {
             throws AttemptException {
         RelayState relay = getRelay(entry.relayUrl());
         relay.entry = entry;
+        unblockRelay(entry.relayUrl());
         checkRelay(entry.relayUrl(), entry.operator(), nowMillis);
         List<Gateway> permitted = entry.gateways().stream()
                 .filter(gateway -> !hasRole(gateway.operator(), Role.RELAY))
@@ -119,6 +126,7 @@ public final class PairSelector {
         }
         acquireLease(entry.operator(), Role.RELAY);
         acquireLease(gateway.operator(), Role.GATEWAY);
+        gatewayOperatorsByUrl.put(gateway.address().url(), gateway.operator());
         return gateway;
     }
 

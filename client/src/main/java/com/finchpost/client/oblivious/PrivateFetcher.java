@@ -174,6 +174,7 @@ public final class PrivateFetcher {
                 ? pairs.findSignedEntry(relay.url())
                 : GatewayReader.findConfiguredGateways(relay, nodes, configuredGateways, day, keyEpoch);
         if (entry == null || entry.keyEpoch() < keyEpoch) {
+            pairs.unblockRelay(relay.url());
             entry = GatewayReader.readGateways(attempt, nodes, time, day);
             pairs.putSignedEntry(entry);
         }

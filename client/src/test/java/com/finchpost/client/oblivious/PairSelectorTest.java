@@ -63,6 +63,21 @@ class PairSelectorTest {
     }
 
     @Test
+    void relayKeepsPausingWhileABlockedOneStartsAnAttempt() throws AttemptException {
+        RelayEntry first = createEntry(0, 2);
+        RelayEntry second = createEntry(1, 2);
+        for (int count = 0; count < PairSelector.MAX_RELAY_FAILURE_COUNT; count++) {
+            var _ = failAttempt(pairs, first, 0);
+        }
+        assertThatThrownBy(() -> pairs.checkRelay(second.relayUrl(), null, 0)).isInstanceOf(AttemptException.class);
+
+        pairs.checkRelay(second.relayUrl(), null, PairSelector.ROLE_TIMEOUT_MILLIS);
+
+        assertThatThrownBy(() -> failAttempt(pairs, first, PairSelector.ROLE_TIMEOUT_MILLIS))
+                .isInstanceOf(AttemptException.class);
+    }
+
+    @Test
     void silentRelayReleasesItsGateways() throws AttemptException {
         RelayEntry silent = createEntry(0, 9);
         for (int count = 0; count < 2; count++) {
