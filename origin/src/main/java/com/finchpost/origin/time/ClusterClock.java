@@ -171,14 +171,18 @@ public final class ClusterClock {
         return OptionalLong.of(floorMillis);
     }
 
-    /** After a pause that both of its clocks missed, a node concludes that the other has stepped, and so does the other. */
+    /**
+     * A pause that both of a node's clocks miss also delays its holdover, so the other clock seems to have stepped forward.
+     * An outlier is therefore outvoted only if its own holdover disproves it or, without one, if it is behind.
+     */
     private static boolean isContested(Reading median, List<Sample> recent) {
         long opposingCount = recent.stream()
+                .filter(sample -> isOutlier(sample, median))
                 .filter(sample -> {
                     Long reported = sample.report().holdoverMillis();
-                    return reported != null
-                            && Math.abs(reported - sample.report().wallMillis()) <= TOLERANCE_MILLIS
-                            && isOutlier(sample, median);
+                    return reported == null
+                            ? sample.extrapolateTo(median.monotonicMillis()) > median.timeMillis()
+                            : Math.abs(reported - sample.report().wallMillis()) <= TOLERANCE_MILLIS;
                 })
                 .count();
         return 2 * opposingCount >= recent.size();
@@ -257,6 +261,7 @@ public final class ClusterClock {
         return plausible.size() == 1 ? OptionalLong.of(plausible.getFirst().extrapolateTo(now)) : OptionalLong.empty();
     }
 
+    /** Ignores a peer's holdover that is behind the local wall clock, because that peer may have been paused. */
     @GuardedBy("this")
     private @Nullable Reading findHoldover(List<Sample> recent) {
         if (holdover != null) {
@@ -264,7 +269,7 @@ public final class ClusterClock {
         }
         for (Sample sample : recent) {
             Long reported = sample.report().holdoverMillis();
-            if (reported != null) {
+            if (reported != null && sample.localWallMillis() - reported <= TOLERANCE_MILLIS) {
                 return new Reading(reported, sample.monotonicMillis());
             }
         }

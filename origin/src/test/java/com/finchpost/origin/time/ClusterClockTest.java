@@ -7,6 +7,7 @@ import java.time.Instant;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class ClusterClockTest {
@@ -54,6 +55,7 @@ class ClusterClockTest {
         for (long skewMillis : List.of(TEN_MINUTES, -TEN_MINUTES)) {
             elapsedMillis += 3_600_000;
             reportSkews(skewMillis, 0);
+            reportOutvotedClock(skewMillis);
             assertThat(clock.readMillis(THREE)).hasValue(getTrueMillis());
         }
     }
@@ -62,8 +64,54 @@ class ClusterClockTest {
     void restartedNodeNeedsPeerHoldoverWhenTwoClocksDisagree() {
         reportSkews(TEN_MINUTES, 0);
         assertThat(clock.readMillis(THREE)).isEmpty();
+        reportOutvotedClock(TEN_MINUTES);
+        assertThat(clock.readMillis(THREE)).hasValue(getTrueMillis());
+    }
+
+    @Test
+    void restartedNodeWithASlowClockAdoptsThePeerHoldover() {
+        localSkewMillis = -TEN_MINUTES;
+        clock.recordReport("0", clock.createReport(), 0);
         clock.recordReport("1", new ClusterClock.Report(getTrueMillis(), getTrueMillis()), 0);
         assertThat(clock.readMillis(THREE)).hasValue(getTrueMillis());
+    }
+
+    @ParameterizedTest
+    @CsvSource({"3000, true", "320000, true", "3000, false", "320000, false"})
+    void pausedNodeSetsNoClusterTimeUntilTheThirdReturns(long pauseMillis, boolean restartsPeer) {
+        ClusterClock peer = createCorrectClock();
+        exchangeReports(peer);
+        assertThat(clock.readMillis(THREE)).hasValue(getTrueMillis());
+        assertThat(peer.readMillis(THREE)).hasValue(getTrueMillis());
+        elapsedMillis += pauseMillis;
+        driftMillis -= pauseMillis;
+        peer = restartsPeer ? createCorrectClock() : peer;
+        for (int sample = 0; sample < 100; sample++) {
+            advanceWithDrift(0);
+            exchangeReports(peer);
+            assertThat(clock.readUpperBoundMillis(THREE)).isEmpty();
+            assertThat(peer.readUpperBoundMillis(THREE)).isEmpty();
+        }
+        for (ClusterClock member : List.of(clock, peer)) {
+            member.recordReport("2", createCorrectClock().createReport(), 0);
+            assertThat(member.readMillis(THREE)).hasValue(getTrueMillis());
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {TEN_MINUTES, -TEN_MINUTES})
+    void steppedClockLosesAgainstARunningOrRestartedPeer(long stepMillis) {
+        ClusterClock peer = createCorrectClock();
+        exchangeReports(peer);
+        assertThat(clock.readMillis(THREE)).isPresent();
+        assertThat(peer.readMillis(THREE)).isPresent();
+        localSkewMillis = stepMillis;
+        for (ClusterClock other : List.of(peer, createCorrectClock())) {
+            advanceWithDrift(0);
+            exchangeReports(other);
+            assertThat(clock.readMillis(THREE)).hasValue(getTrueMillis());
+            assertThat(other.readMillis(THREE)).hasValue(getTrueMillis());
+        }
     }
 
     @Test
@@ -134,11 +182,14 @@ class ClusterClockTest {
 
     @Test
     void clockThatWasTheOutlierOfThreeLosesAgainstTheRemainingOne() {
+        localSkewMillis = 5_000;
         reportSkews(5_000, 0, 0);
         assertThat(clock.readMillis(THREE)).isPresent();
         elapsedMillis += TEN_MINUTES;
         driftMillis += 30_000;
         reportSkews(5_000 + driftMillis, 0);
+        var _ = clock.readMillis(THREE);
+        clock.recordReport("0", clock.createReport(), 0);
         assertThat(clock.readMillis(THREE)).hasValue(getTrueMillis());
     }
 
@@ -208,6 +259,25 @@ class ClusterClockTest {
             clock.recordReport("1", new ClusterClock.Report(getTrueMillis(), getTrueMillis()), 0);
             assertThat(clock.readUpperBoundMillis(THREE)).isEmpty();
         }
+    }
+
+    private ClusterClock createCorrectClock() {
+        return new ClusterClock(() -> Instant.ofEpochMilli(getTrueMillis()), () -> elapsedMillis, () -> elapsedMillis);
+    }
+
+    /** Gives {@code clock}, which is member 0, and {@code peer} the reports of both. */
+    private void exchangeReports(ClusterClock peer) {
+        ClusterClock.Report localReport = clock.createReport();
+        ClusterClock.Report peerReport = peer.createReport();
+        for (ClusterClock member : List.of(clock, peer)) {
+            member.recordReport("0", localReport, 0);
+            member.recordReport("1", peerReport, 0);
+        }
+    }
+
+    /** Records the report of member 0 after its holdover has revealed {@code skewMillis} to it. */
+    private void reportOutvotedClock(long skewMillis) {
+        clock.recordReport("0", new ClusterClock.Report(getTrueMillis() + skewMillis, getTrueMillis()), 0);
     }
 
     private void advanceWithDrift(long addedDriftMillis) {
