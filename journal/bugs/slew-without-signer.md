@@ -1,6 +1,6 @@
 # Without a signer, a slewed clock accepted expired roots
 
-**Found by** a developer, a model, as the remainder of [an earlier fix](slew-behind-true-time.md). **Fixed for the Java client on 64-bit Linux; open elsewhere.**
+**Found by** a developer, a model, as the remainder of [an earlier fix](slew-behind-true-time.md). **Fixed for the Java client on 64-bit Linux. Elsewhere it is open unless [honest mirrors outvote the liar](one-liar-passes-expired-root.md).**
 
 **Symptom.** A clock was correct at its proof, and then ran 10% slow. While no signer was reachable, a client accepted a replayed root of age 305 s, with the source `stored_proof`.
 
@@ -40,4 +40,4 @@ Without the tolerance, an ordinary error of 50 ppm would fail such a device 56 d
   so an expired root could pass although a signer is reachable. The raw clock therefore only raises the bound. Not built.
 
 **Tests.** `TimeFallbackTest.rawClockRevealsASlew*`, `correctClockAcceptsARootNearExpiryDespiteARawFrequencyError` and `fastRawClockDoesNotFailALookupWhileASignerIsReachable`.
-Expected failures: `slewWithoutARawClockRejectsAnExpiredRoot`; `time.test.ts`, "and is slewed rejects an expired root without a signer".
+Expected failures: `slewWithoutARawClockOrAnHonestMirrorRejectsAnExpiredRoot`; `time.test.ts`, "and is slewed rejects an expired root without a signer or an honest mirror".

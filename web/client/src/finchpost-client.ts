@@ -258,6 +258,11 @@ export class FinchpostClient {
       new ProofStore(readings, hints, sessionHints, options.readExternalClocks),
       this.#searcher,
       this.#hasShields && this.#minTimeSource !== 'proof' ? 'origin_or_delegated' : 'origin',
+      {
+        getDirectory: () => this.#directory.getDirectory(),
+        fetch: fetchNode,
+        closeSignal: this.#closeController.signal,
+      },
     );
     this.#auditor = config.witnesses
       ? new RootAuditor({

@@ -35,13 +35,30 @@ class Device {
     };
   }
 
-  /** Makes every response's `Date` header agree with the device clock, or removes its meaning. */
+  /** Makes each mirror but the first serve its root with a `Date` that is `dateLeadMs` ahead, and nothing else. */
+  serveOnlyRoots(dateLeadMs = 0, mirrorCount = Infinity): void {
+    const { fleet } = this;
+    const { intercept } = fleet;
+    fleet.intercept = (request) => {
+      const index = Number(request.nodeId.replace('mirror-', ''));
+      if (!index) return intercept(request);
+      if (index > mirrorCount || request.path !== '/v1/root')
+        return Promise.reject(new TypeError('refused'));
+      const response = fleet.serveHonestly(request);
+      const date = new Date(Date.now() + fleet.timeOffsetMs + dateLeadMs);
+      response.headers.set('Date', date.toUTCString());
+      return response;
+    };
+  }
+
+  /** Makes the `Date` header of the first mirror's answers agree with the device clock, or removes its meaning. */
   forgeDate(isValid = true): void {
     const { intercept } = this.fleet;
     this.fleet.intercept = async (request) => {
       const response = await intercept(request);
       const date = new Date(Date.now() + this.fleet.timeOffsetMs + this.clockErrorMs);
-      response?.headers.set('Date', isValid ? date.toUTCString() : '');
+      if (request.nodeId === 'mirror-0')
+        response?.headers.set('Date', isValid ? date.toUTCString() : '');
       return response;
     };
   }
@@ -210,6 +227,61 @@ describe('without a signer, an expired root is rejected', { concurrency: true },
   });
 });
 
+describe('without a signer, one liar passes no expired root', { concurrency: true }, () => {
+  for (const hadProof of [true, false]) {
+    for (const honestCount of [2, 20]) {
+      it(`beside ${honestCount} honest mirrors, if hadProof is ${hadProof}`, async () => {
+        const device = new Device(0, 1 + honestCount);
+        if (hadProof) await device.lookupShop();
+        device.stopSigners();
+        device.forgeDate();
+        device.fleet.timeOffsetMs = EXPIRY_MS;
+        device.clockErrorMs = -120_000;
+        await assert.rejects(device.lookupShop(), /device clock (may be slow|is \d+ s behind)/);
+      });
+    }
+  }
+
+  it('beside 2 honest and 10 unreachable mirrors', async () => {
+    const device = new Device(-120_000, 13);
+    device.stopSigners();
+    device.forgeDate();
+    device.serveOnlyRoots(0, 2);
+    device.fleet.timeOffsetMs = EXPIRY_MS;
+    await assert.rejects(device.lookupShop(), /Date headers make the root 3\d\d s old/);
+  });
+
+  it('beside one mirror whose root is later than the device clock', async () => {
+    const device = new Device(-120_000, 2);
+    device.stopSigners();
+    device.forgeDate();
+    device.serveOnlyRoots();
+    device.fleet.timeOffsetMs = EXPIRY_MS;
+    device.fleet.current = createVersion({ version: 410, timestamp: Date.now() + EXPIRY_MS });
+    await assert.rejects(device.lookupShop(), /device clock is at least \d+ s slow/);
+  });
+
+  it('to a running client whose clock is slewed during the outage', async () => {
+    const device = new Device(0, 3);
+    const { fleet, store } = device;
+    await device.lookupShop();
+    device.stopSigners();
+    device.forgeDate();
+    device.serveOnlyRoots();
+    const clock = new AdjustableClock((fleet.timeOffsetMs = 20_000));
+    const client = await fleet.openClient({ store, clock: clock.readClock, retryDurationMs: 5000 });
+    const answer = await client.lookupCompanies(SHOP);
+    assert.equal((await client.revalidateAnswer(answer))?.timeSource, 'stored_proof');
+    fleet.timeOffsetMs = 302_000;
+    device.clockErrorMs = -28_000;
+    clock.wallOffsetMs = 274_000;
+    clock.monotonicOffsetMs += 254_000;
+    assert.equal(await client.revalidateAnswer(answer), undefined);
+    await assert.rejects(client.lookupCompanies(SHOP), /may be slow/);
+    await client.close();
+  });
+});
+
 describe('a slow origin node is awaited before the fallback', { concurrency: true }, () => {
   for (const silentCount of [0, 4]) {
     it(`beside ${silentCount} silent ones`, async () => {
@@ -255,6 +327,20 @@ describe('without a signer, a fresh root', { concurrency: true }, () => {
       const nodeIds = fleet.listRequests('/v1/time').map(({ nodeId }) => nodeId);
       assert.ok(nodeIds.length <= 6 && nodeIds.includes('origin'), String(nodeIds));
       await client.close();
+    });
+  }
+
+  for (const [otherCount, dateLeadMs] of [
+    [1, HOUR_MS],
+    [20, -HOUR_MS],
+    [20, 0],
+  ] as const) {
+    it(`of one honest mirror is accepted beside ${otherCount} whose Date is off by ${dateLeadMs} ms`, async () => {
+      const device = new Device(0, otherCount + 3);
+      device.stopSigners();
+      device.serveOnlyRoots(dateLeadMs, otherCount);
+      device.fleet.timeOffsetMs = 200_000;
+      assert.equal((await device.lookupShop()).timeSource, 'device_clock');
     });
   }
 

@@ -17,6 +17,7 @@ interface Step {
   readonly missing: AcceptedProofs;
   readonly min_source: rules.TimeSource;
   readonly date?: number;
+  readonly operator_dates?: number[];
   readonly expected?: string;
   readonly upper_bound?: number;
 }
@@ -51,10 +52,12 @@ function applyStep(previous: rules.TimeState, step: Step): [rules.TimeState, str
       return [next, ...describeVerdict(verdict)];
     }
     case 'fallback': {
-      const date = step.date ? { dateMs: step.date, sent: now, received: now } : undefined;
+      const createDate = (dateMs: number) => ({ dateMs, sent: now, received: now });
+      const date = step.date ? createDate(step.date) : undefined;
+      const dates = (step.operator_dates ?? []).map(createDate);
       return [
         state,
-        ...describeVerdict(rules.findFallback(state, sample, date, step.min_source, now)),
+        ...describeVerdict(rules.findFallback(state, sample, date, dates, step.min_source, now)),
       ];
     }
     case 'renewal':

@@ -239,7 +239,7 @@ describe('a device clock that was correct at the proof', { concurrency: true }, 
   });
 
   it(
-    'and is slewed rejects an expired root without a signer',
+    'and is slewed rejects an expired root without a signer or an honest mirror',
     { todo: 'the clocks read as those of a correct device at an earlier time' },
     async () => {
       const { fleet, client, advanceTime } = await openProvenClient(0);

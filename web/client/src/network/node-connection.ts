@@ -52,7 +52,7 @@ export interface CandidateTrust {
 export class NodeConnection {
   constructor(
     private readonly fetch: FetchFunction,
-    private readonly baseUrl: string,
+    readonly baseUrl: string,
     private readonly timeoutMs: number | undefined,
     private readonly signal: AbortSignal,
     private readonly reportProgress?: (type: 'Connected' | 'Progressed') => void,

@@ -173,7 +173,7 @@ export function awaitSuccess(
   });
 }
 
-function shuffleNodes(nodes: readonly NodeAddress[]): NodeAddress[] {
+export function shuffleNodes<T extends NodeAddress>(nodes: readonly T[]): T[] {
   return nodes
     .map((node) => ({ node, key: Math.random() }))
     .sort((left, right) => left.key - right.key)

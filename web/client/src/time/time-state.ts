@@ -245,19 +245,27 @@ export function judgeRoot(
     : [{ ...state, staleNodeUrl: nodeUrl }, boundByDelegate(state, delegated)];
 }
 
-/** Returns the bound for `root` while the proof that it needs has no signer, or the reason why there is none. */
+/**
+ * Returns the bound for `root` while the proof that it needs has no signer, or the reason why there is none.
+ *
+ * @param date the header of the answering node
+ * @param operatorDates one header per operator
+ */
 export function findFallback(
   state: TimeState,
   root: RootTime,
   date: ServerDate | undefined,
+  operatorDates: readonly ServerDate[],
   minSource: TimeSource,
   now: ClockReading,
 ): Verdict {
+  const majority = findMajorityDate(operatorDates, root, now);
+  const unprovenMs = Math.max(now.wallMs, computeMajorityBound(majority, now));
   const origin = findCoveredOriginProof(state);
   if (origin && origin.keyEpoch >= root.keyEpoch) {
-    // A slewed bound needs no signer. It applies if the wall clock exceeds it, or `minSource` excludes the fallback.
+    // A slewed bound needs no signer. It applies if an unproven time exceeds it, or `minSource` excludes the fallback.
     const slewedMs = computeSlewedUpperBound(origin, now);
-    if (isFreshAt(root, slewedMs) && (slewedMs < now.wallMs || isWeaker('stored_proof', minSource)))
+    if (isFreshAt(root, slewedMs) && (slewedMs < unprovenMs || isWeaker('stored_proof', minSource)))
       return boundByOrigin(origin);
   }
   const delegated = state.delegatedProof;
@@ -274,13 +282,14 @@ export function findFallback(
     if (isFreshAt(root, computeSlewedUpperBound(delegated, now)))
       return boundByDelegate(state, delegated);
   }
-  return boundByDeviceClock(state, root, date, minSource, now);
+  return boundByDeviceClock(state, root, date, majority, minSource, now);
 }
 
 function boundByDeviceClock(
   { originProof, newestSigned }: TimeState,
   root: RootTime,
   date: ServerDate | undefined,
+  majority: TimeSample | undefined,
   minSource: TimeSource,
   now: ClockReading,
 ): Verdict {
@@ -289,9 +298,9 @@ function boundByDeviceClock(
     return refuseRoot('the device clock may not be used without one');
   const sample = originProof ?? confirmDeviceClock(root, date);
   if (typeof sample === 'string') return refuseRoot(sample);
-  const upperBound = (reading: ClockReading) =>
+  const computeDeviceBound = (reading: ClockReading) =>
     Math.max(reading.wallMs, computeUpperBound(sample, reading));
-  const nowMs = upperBound(now);
+  const nowMs = computeDeviceBound(now);
   const lagMs = newestSigned ? computeLowerBound(newestSigned, now) - nowMs : 0;
   if (lagMs > MAX_DIVERGENCE_MS) {
     return refuseRoot(`the device clock is at least ${formatSeconds(lagMs)} slow`);
@@ -300,20 +309,57 @@ function boundByDeviceClock(
     const age = formatSeconds(nowMs - root.timestamp);
     return refuseRoot(`the device clock, which may be fast, makes the root ${age} old`);
   }
+  const majorityMs = computeMajorityBound(majority, now);
+  if (majority && isFreshAt(root, nowMs) && !isFreshAt(root, majorityMs)) {
+    const age = formatSeconds(majorityMs - root.timestamp);
+    return refuseRoot(
+      `the device clock may be slow: most operators' Date headers make the root ${age} old`,
+    );
+  }
+  const upperBound = (reading: ClockReading) =>
+    Math.max(computeDeviceBound(reading), computeMajorityBound(majority, reading));
   return { kind: 'bounded', source, upperBound };
 }
 
+/** Returns the latest time that over half of `dates` have reached. One clock does not outvote the device's. */
+function findMajorityDate(
+  dates: readonly ServerDate[],
+  root: RootTime,
+  now: ClockReading,
+): TimeSample | undefined {
+  if (dates.length < 2) return undefined;
+  const samples = dates
+    .map((date) => convertDate(root, date))
+    .sort(
+      (left, right) => computeSlewedUpperBound(left, now) - computeSlewedUpperBound(right, now),
+    );
+  return samples[Math.floor((dates.length - 1) / 2)];
+}
+
+function computeMajorityBound(majority: TimeSample | undefined, now: ClockReading): number {
+  return majority ? computeSlewedUpperBound(majority, now) : 0;
+}
+
+/** Whether `verdict` accepts `root` by a device clock that may have fallen behind unobserved. */
+export function needsOperatorDates(verdict: Verdict, root: RootTime, now: ClockReading): boolean {
+  return (
+    verdict.kind === 'bounded' &&
+    isWeaker(verdict.source, 'delegated_proof') &&
+    isFreshAt(root, verdict.upperBound(now))
+  );
+}
+
+function convertDate({ keyEpoch }: RootTime, { dateMs, sent }: ServerDate): TimeSample {
+  return { keyEpoch, timestamp: dateMs + DATE_RESOLUTION_MS, reading: sent };
+}
+
 /** Returns the `Date` header as a sample, or the reason why it does not confirm the device clock. */
-function confirmDeviceClock(
-  { keyEpoch }: RootTime,
-  date: ServerDate | undefined,
-): TimeSample | string {
+function confirmDeviceClock(root: RootTime, date: ServerDate | undefined): TimeSample | string {
   if (!date) return 'the node sent no Date header to confirm the device clock';
-  const timestamp = date.dateMs + DATE_RESOLUTION_MS;
-  const leadMs = date.sent.wallMs - timestamp;
+  const sample = convertDate(root, date);
+  const leadMs = date.sent.wallMs - sample.timestamp;
   const lagMs = date.dateMs - date.received.wallMs;
-  if (Math.max(leadMs, lagMs) <= MAX_DATE_DIFFERENCE_MS)
-    return { keyEpoch, timestamp, reading: date.sent };
+  if (Math.max(leadMs, lagMs) <= MAX_DATE_DIFFERENCE_MS) return sample;
   return `the device clock is ${describeLead(leadMs > lagMs ? leadMs : -lagMs)} the node's Date header`;
 }
 

@@ -7,6 +7,7 @@ import {
   requireSignedNote,
 } from '../network/node-connection.js';
 import type { NodeEntry } from '../policy/node-directory.js';
+import { parseSignedRoot } from '../protocol/signed-root.js';
 import {
   type AcceptedProofs,
   decodeTimeProof,
@@ -17,6 +18,7 @@ import type { ProvenTime, UpperBoundClock } from '../protocol/verifier.js';
 import type { Searcher, TimeSearch } from '../selection/searcher.js';
 import type { TrustStore } from '../state/trust-store.js';
 import { type ClockReading, type DeviceClock, getElapsedMs, haveClocksDiverged } from './clock.js';
+import { MirrorPoller, type PollResources } from './mirror-poller.js';
 import type { ProofStore } from './proof-store.js';
 import * as rules from './time-state.js';
 import type {
@@ -60,6 +62,9 @@ export interface PendingAnswer {
 /** Decides when a client needs a time proof, and obtains it, with one search at a time for each `AcceptedProofs`. */
 export class TimeSynchronizer {
   readonly #searches = new Map<AcceptedProofs, TimeSearch>();
+  readonly #poller: MirrorPoller;
+  /** The nodes that the last time search has asked. */
+  readonly #askedUrls = new Set<string>();
   #state = rules.INITIAL_STATE;
   #sharedNonce: Nonce | undefined;
   #nextRenewalMs = -Infinity;
@@ -70,7 +75,10 @@ export class TimeSynchronizer {
     private readonly proofStore: ProofStore,
     private readonly searcher: Searcher,
     readonly accepted: AcceptedProofs,
-  ) {}
+    pollResources: PollResources,
+  ) {
+    this.#poller = new MirrorPoller(clock, pollResources, (body) => this.#observePolledRoot(body));
+  }
 
   async loadState(): Promise<void> {
     const { recoveryEpoch, floor } = this.trustStore.verifier;
@@ -96,7 +104,7 @@ export class TimeSynchronizer {
     return Math.max(0, this.estimateNow() - signedAt);
   }
 
-  /** Whether the last time search found no signer. `awaitClock` then waits on one node alone. */
+  /** Whether the last time search found no signer. `awaitClock` then starts no other. */
   isSignerMissing(requested = this.accepted): boolean {
     return rules.isSignerMissing(this.#readState(), requested);
   }
@@ -188,25 +196,23 @@ export class TimeSynchronizer {
     const [next, judged] = rules.judgeRoot(state, root, '', false, now);
     // An earlier answer that has expired says nothing about its node.
     this.#setState({ ...next, staleNodeUrl: state.staleNodeUrl });
+    const dates = this.#poller.findDates();
     const verdict =
       judged.kind === 'needs_proof' && this.isSignerMissing(this.#narrowAccepted(judged.accepted))
-        ? rules.findFallback(next, root, undefined, minSource, now)
+        ? rules.findFallback(next, root, undefined, dates ?? [], minSource, now)
         : judged;
+    if (!dates && rules.needsOperatorDates(verdict, root, now)) return undefined;
     return verdict.kind === 'bounded' ? this.#createClock(verdict) : undefined;
   }
 
   /** Awaits the proofs that the answer needs. Returns the fallback's verdict if one of them has no signer. */
-  async #searchUntilBounded(
-    { root, date, signer, node }: PendingAnswer,
-    minSource: TimeSource,
-  ): Promise<Verdict> {
+  async #searchUntilBounded(answer: PendingAnswer, minSource: TimeSource): Promise<Verdict> {
+    const { root, signer, node } = answer;
     for (let count = 0; ; count++) {
       const verdict = this.#judgeRoot(root, node.url, count > 0);
       if (verdict.kind !== 'needs_proof') return verdict;
       const requested = this.#narrowAccepted(verdict.accepted);
-      const [state, now] = this.#advanceState();
-      if (rules.isSignerMissing(state, requested))
-        return rules.findFallback(state, root, date, minSource, now);
+      if (this.isSignerMissing(requested)) return this.#awaitFallback(answer, minSource);
       if (count === MAX_SEARCHES_PER_ANSWER) return verdict;
       const search = this.#joinSearch(signer, requested);
       search.markAwaited(node);
@@ -215,6 +221,27 @@ export class TimeSynchronizer {
         this.#setState(rules.recordOutage(this.#state, root, requested, this.clock()));
       }
     }
+  }
+
+  async #awaitFallback(
+    { root, date, node }: PendingAnswer,
+    minSource: TimeSource,
+  ): Promise<Verdict> {
+    const findFallback = (dates: readonly ServerDate[]) => {
+      const [state, now] = this.#advanceState();
+      return rules.findFallback(state, root, date, dates, minSource, now);
+    };
+    const verdict = findFallback([]);
+    return rules.needsOperatorDates(verdict, root, this.clock())
+      ? findFallback(await this.#poller.collectDates(node, date, this.#askedUrls))
+      : verdict;
+  }
+
+  async #observePolledRoot(body: Uint8Array): Promise<void> {
+    const root = parseSignedRoot(body);
+    await this.trustStore.verifier.verifySignature(root);
+    const [state, now] = this.#advanceState();
+    this.#setState(rules.observeRoot(state, root, now));
   }
 
   /** That node may reach a signer that no search has, or another shield than one that is wrong. */
@@ -265,9 +292,11 @@ export class TimeSynchronizer {
   #joinSearch(trust: CandidateTrust, requested: AcceptedProofs): TimeSearch {
     let search = this.#searches.get(requested);
     if (!search) {
-      search = this.searcher.startTimeSearch((connection) =>
-        this.#requestProof(connection, trust, requested),
-      );
+      this.#askedUrls.clear();
+      search = this.searcher.startTimeSearch((connection) => {
+        this.#askedUrls.add(connection.baseUrl);
+        return this.#requestProof(connection, trust, requested);
+      });
       this.#searches.set(requested, search);
       void search.ended.then(() => this.#searches.delete(requested));
     }

@@ -127,7 +127,8 @@ public final class FinchpostClient implements Closeable {
                 !shields.isEmpty(),
                 options.minTimeSource,
                 executor,
-                searcher);
+                searcher,
+                directoryCache::getDirectory);
         var originCheck = new OriginCheck(
                 options.network.config(), fetcher, trust, hints, timerClock, executor, ThreadLocalRandom::current);
         keyEpochMonitor = new KeyEpochMonitor(shields, originCheck, time, hints, timerClock, executor);

@@ -212,12 +212,96 @@ class TimeFallbackTest {
 
     /** Expected failure (docs/known-issues.md): the readings equal those of a correct clock 31 s earlier. */
     @Test
-    void slewWithoutARawClockRejectsAnExpiredRoot() throws IOException {
+    void slewWithoutARawClockOrAnHonestMirrorRejectsAnExpiredRoot() throws IOException {
         lookupInBoot("current");
         stopSigners();
         confirmDeviceClock();
         slewUntilExpiry();
         assertThrows(AssertionError.class, () -> assertLookupFails("makes the root 3\\d\\d s old"));
+    }
+
+    /** Adds mirrors that serve the last root, but no answer, so that only {@link #mirror} can answer. */
+    private void addRootOnlyMirrors(int count, long dateLeadMillis) {
+        for (Node node : network.addMirrors("near", count)) {
+            node.behavior = (path, response) -> {
+                String date = FakeNetwork.formatDate(System.currentTimeMillis() + elapsedMillis + dateLeadMillis);
+                return CompletableFuture.completedFuture(
+                        new HttpResponse(path.equals("/v1/root") ? 200 : 500, Map.of("date", date), response.body()));
+            };
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"slewed, 2", "slewed, 20", "set_back, 2", "set_back, 20", "unproven, 2", "unproven, 20"})
+    void oneLiarBesideHonestMirrorsPassesNoExpiredRoot(String clockFault, int honestCount) throws IOException {
+        if (!clockFault.equals("unproven")) {
+            lookupOnce(configureClient());
+        }
+        network.addMirrors("near", honestCount);
+        stopSigners();
+        confirmDeviceClock();
+        if (clockFault.equals("slewed")) {
+            slewUntilExpiry();
+        } else {
+            advanceTime(EXPIRY);
+            clock.stepWall(Duration.ofMinutes(-2));
+        }
+        assertLookupFails("device clock (may be slow|is \\d+ s behind)");
+    }
+
+    @Test
+    void pollContinuesPastUnreachableMirrors() {
+        stopSigners();
+        confirmDeviceClock();
+        addRootOnlyMirrors(2, 0);
+        network.addMirrors("near", 10).forEach(node -> node.behavior = FakeNetwork.REFUSING);
+        advanceTime(EXPIRY);
+        clock.stepWall(Duration.ofMinutes(-2));
+        assertLookupFails("Date headers make the root 3\\d\\d s old");
+    }
+
+    @Test
+    void newerRootOfOneOtherMirrorRevealsASlowClock() {
+        stopSigners();
+        confirmDeviceClock();
+        addRootOnlyMirrors(1, 0);
+        advanceTime(EXPIRY);
+        network.publishScore(2);
+        clock.stepWall(Duration.ofMinutes(-2));
+        assertLookupFails("device clock is at least \\d+ s slow");
+    }
+
+    @Test
+    void runningClientRepeatsThePollDuringAnOutage() throws IOException {
+        lookupOnce(configureClient());
+        stopSigners();
+        confirmDeviceClock();
+        addRootOnlyMirrors(2, 0);
+        advanceTime(Duration.ofSeconds(100));
+        try (FinchpostClient client = configureClient().build()) {
+            assertThat(client.lookupCompany(COMPANY, 0).join().timeSource()).isEqualTo(TimeSource.STORED_PROOF);
+            advanceTime(Duration.ofSeconds(210));
+            clock.advanceBoth(Duration.ofMinutes(-1));
+            assertThatThrownBy(client.lookupCompany(COMPANY, 0)::join).hasMessageContaining("may be slow");
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1, 3600", "20, -3600", "20, 0"})
+    void correctClockGetsTheAnswerOfOneHonestMirror(int otherCount, int dateLeadSeconds) throws IOException {
+        stopSigners();
+        addRootOnlyMirrors(otherCount, dateLeadSeconds * 1000L);
+        network.addMirrors("near", 2).forEach(node -> node.behavior = FakeNetwork.REFUSING);
+        advanceTime(Duration.ofSeconds(200));
+        assertThat(lookupOnce(configureClient()).timeSource()).isEqualTo(TimeSource.DEVICE_CLOCK);
+    }
+
+    /** Expected failure (docs/known-issues.md): the client sees the same as a slow clock beside one liar. */
+    @Test
+    void correctClockGetsAnAnswerAlthoughMostDateHeadersAreAhead() {
+        stopSigners();
+        addRootOnlyMirrors(2, Duration.ofHours(1).toMillis());
+        assertLookupFails("device clock may be slow");
     }
 
     @ParameterizedTest

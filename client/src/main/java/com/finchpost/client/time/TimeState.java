@@ -8,6 +8,9 @@ import com.finchpost.client.time.Verdict.NeedsProof;
 import com.finchpost.client.time.Verdict.Refused;
 import com.finchpost.protocol.time.AcceptedProofs;
 import java.time.Duration;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -196,14 +199,27 @@ record TimeState(
                 : new Judgement(withStaleNode(nodeUrl), boundByDelegate(delegated));
     }
 
-    /** Returns the bound for {@code root} while the proof that it needs has no signer, or the reason why there is none. */
-    Verdict findFallback(RootTime root, @Nullable ServerDate date, TimeSource minSource, ClockReading now) {
-        // A slewed bound needs no signer. It applies if the wall clock exceeds it, or minSource excludes the fallback.
+    /**
+     * Returns the bound for {@code root} while the proof that it needs has no signer, or the reason why there is none.
+     *
+     * @param date the header of the answering node
+     * @param operatorDates one header per operator
+     */
+    Verdict findFallback(
+            RootTime root,
+            @Nullable ServerDate date,
+            List<ServerDate> operatorDates,
+            TimeSource minSource,
+            ClockReading now) {
+        TimeSample majority = findMajorityDate(operatorDates, root.keyEpoch(), now);
+        long unprovenMillis = Math.max(now.wallMillis(), computeMajorityBound(majority, now));
+        // A slewed bound needs no signer. It applies if an unproven time exceeds it, or minSource excludes the
+        // fallback.
         boolean allowsFallback = minSource.compareTo(TimeSource.STORED_PROOF) <= 0;
         TimeSample origin = findCoveredOriginProof();
         if (origin != null && origin.keyEpoch() >= root.keyEpoch()) {
             long slewedMillis = origin.computeSlewedUpperBound(now);
-            if (root.isFreshAt(slewedMillis) && (slewedMillis < now.wallMillis() || !allowsFallback)) {
+            if (root.isFreshAt(slewedMillis) && (slewedMillis < unprovenMillis || !allowsFallback)) {
                 return boundByOrigin(origin);
             }
         }
@@ -221,11 +237,15 @@ record TimeState(
                 return boundByDelegate(delegatedProof);
             }
         }
-        return boundByDeviceClock(root, date, minSource, now);
+        return boundByDeviceClock(root, date, majority, minSource, now);
     }
 
     private Verdict boundByDeviceClock(
-            RootTime root, @Nullable ServerDate date, TimeSource minSource, ClockReading now) {
+            RootTime root,
+            @Nullable ServerDate date,
+            @Nullable TimeSample majority,
+            TimeSource minSource,
+            ClockReading now) {
         TimeSource source = originProof == null ? TimeSource.DEVICE_CLOCK : TimeSource.STORED_PROOF;
         if (source.compareTo(minSource) < 0) {
             return new Refused("the device clock may not be used without one");
@@ -241,8 +261,9 @@ record TimeState(
         } else {
             sample = date.toSample(root.keyEpoch());
         }
-        var bounded = new Bounded(source, reading -> Math.max(reading.wallMillis(), sample.computeUpperBound(reading)));
-        long nowMillis = bounded.upperBound().applyAsLong(now);
+        ToLongFunction<ClockReading> deviceBound =
+                reading -> Math.max(reading.wallMillis(), sample.computeUpperBound(reading));
+        long nowMillis = deviceBound.applyAsLong(now);
         long lagMillis = newestSigned == null ? 0 : newestSigned.computeLowerBound(now) - nowMillis;
         if (lagMillis > ClockReading.MAX_DIVERGENCE_MILLIS) {
             return new Refused("the device clock is at least " + Verdict.formatSeconds(lagMillis) + " slow");
@@ -251,7 +272,35 @@ record TimeState(
             return new Refused("the device clock, which may be fast, makes the root "
                     + Verdict.formatSeconds(nowMillis - root.timestampMillis()) + " old");
         }
-        return bounded;
+        long majorityMillis = computeMajorityBound(majority, now);
+        if (majority != null && root.isFreshAt(nowMillis) && !root.isFreshAt(majorityMillis)) {
+            return new Refused("the device clock may be slow: most operators' Date headers make the root "
+                    + Verdict.formatSeconds(majorityMillis - root.timestampMillis()) + " old");
+        }
+        return new Bounded(
+                source, reading -> Math.max(deviceBound.applyAsLong(reading), computeMajorityBound(majority, reading)));
+    }
+
+    /** Returns the latest time that over half of {@code dates} have reached. One clock does not outvote the device's. */
+    private static @Nullable TimeSample findMajorityDate(List<ServerDate> dates, long keyEpoch, ClockReading now) {
+        return dates.size() < 2
+                ? null
+                : dates.stream()
+                        .map(date -> date.toSample(keyEpoch))
+                        .sorted(Comparator.comparingLong(sample -> sample.computeSlewedUpperBound(now)))
+                        .toList()
+                        .get((dates.size() - 1) / 2);
+    }
+
+    private static long computeMajorityBound(@Nullable TimeSample majority, ClockReading now) {
+        return majority == null ? 0 : majority.computeSlewedUpperBound(now);
+    }
+
+    /** Returns whether {@code verdict} accepts {@code root} by a device clock that may have fallen behind unobserved. */
+    static boolean needsOperatorDates(Verdict verdict, RootTime root, ClockReading now) {
+        return verdict instanceof Bounded(TimeSource source, var upperBound)
+                && source.compareTo(TimeSource.STORED_PROOF) <= 0
+                && root.isFreshAt(upperBound.applyAsLong(now));
     }
 
     private static Verdict boundByOrigin(TimeSample origin) {

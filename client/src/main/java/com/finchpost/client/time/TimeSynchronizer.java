@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNullElse;
 
 import com.finchpost.client.fetch.NodeFetcher;
 import com.finchpost.client.fetch.NodeFetcher.TimeRequest;
+import com.finchpost.client.policy.NodeDirectory;
 import com.finchpost.client.selection.AttemptException;
 import com.finchpost.client.selection.DeviceClock;
 import com.finchpost.client.selection.SearchTask;
@@ -28,11 +29,15 @@ import java.security.SecureRandom;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.EnumMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Executor;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Decides when a client needs a time proof, and obtains it, with one search at a time for each {@link AcceptedProofs}. Thread-safe. */
@@ -66,6 +71,10 @@ public final class TimeSynchronizer {
     private final Executor executor;
     private final Searcher searcher;
     private final TimeBound bound;
+    private final MirrorPoller poller;
+
+    /** The nodes that the last time search has asked. */
+    private final Set<String> askedUrls = ConcurrentHashMap.newKeySet();
 
     // Guarded by this.
     private final Map<AcceptedProofs, RunningSearch> searches = new EnumMap<>(AcceptedProofs.class);
@@ -85,7 +94,8 @@ public final class TimeSynchronizer {
             boolean hasShields,
             @Nullable TimeSource minSource,
             Executor executor,
-            Searcher searcher) {
+            Searcher searcher,
+            Supplier<NodeDirectory> directorySupplier) {
         this.fetcher = fetcher;
         this.trust = trust;
         this.clock = clock;
@@ -108,6 +118,7 @@ public final class TimeSynchronizer {
             state = state.observeRoot(toRootTime(floor), now);
         }
         bound = new TimeBound(state, clock, skippedMillis, proofStore::saveProof);
+        poller = new MirrorPoller(fetcher, directorySupplier, clock, executor, this::observePolledRoot);
     }
 
     /** Starts a time search beside a lookup that will need one, or if a renewal is due. Does not block. */
@@ -120,7 +131,7 @@ public final class TimeSynchronizer {
         }
     }
 
-    /** Returns whether the last time search found no signer. {@link #awaitClock} then waits on one node alone. */
+    /** Returns whether the last time search found no signer. {@link #awaitClock} then starts no other. */
     public boolean isSignerMissing() {
         return isSignerMissing(accepted);
     }
@@ -236,8 +247,7 @@ public final class TimeSynchronizer {
                 }
                 AcceptedProofs requested = sufficient == AcceptedProofs.ORIGIN ? sufficient : accepted;
                 if (isSignerMissing(requested)) {
-                    return bound.readState(
-                            (state, now) -> state.findFallback(root, pending.parseDate(), minSource, now));
+                    break;
                 }
                 if (count == MAX_SEARCHES_PER_ANSWER) {
                     return verdict;
@@ -248,6 +258,22 @@ public final class TimeSynchronizer {
             awaited.search.markAwaited(pending.getNode());
             awaited.ended.await();
         }
+        return awaitFallback(root, pending);
+    }
+
+    private Verdict awaitFallback(RootTime root, PendingAnswer pending) throws InterruptedException {
+        ServerDate date = pending.parseDate();
+        Verdict verdict = bound.readState((state, now) -> state.findFallback(root, date, List.of(), minSource, now));
+        if (!TimeState.needsOperatorDates(verdict, root, ClockReading.of(clock))) {
+            return verdict;
+        }
+        List<ServerDate> dates = poller.collectDates(pending.getNode(), date, Set.copyOf(askedUrls));
+        return bound.readState((state, now) -> state.findFallback(root, date, dates, minSource, now));
+    }
+
+    private void observePolledRoot(SignedRoot root) throws VerificationException {
+        trust.getState().trustRoot().verifyRoot(root);
+        bound.updateState((state, now) -> state.observeRoot(toRootTime(root), now));
     }
 
     /** That node may reach a signer that no search has, or another shield than one that is wrong. */
@@ -340,8 +366,12 @@ public final class TimeSynchronizer {
 
         RunningSearch(AcceptedProofs requested) {
             this.requested = requested;
-            search = searcher.startTimeSearch(attempt -> Optional.of(new SearchTask.Accepted<>(
-                    requestProof(attempt.getNode(), requested, false, attempt.getTimeout(), this), 0)));
+            askedUrls.clear();
+            search = searcher.startTimeSearch(attempt -> {
+                askedUrls.add(attempt.getNode().url());
+                return Optional.of(new SearchTask.Accepted<>(
+                        requestProof(attempt.getNode(), requested, false, attempt.getTimeout(), this), 0));
+            });
         }
 
         @Override

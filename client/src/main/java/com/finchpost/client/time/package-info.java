@@ -3,7 +3,8 @@
  *
  * <p>A time proof is the origin's signature over the client's nonce. While the monotonic clock has covered all time
  * since one, it bounds the present whatever the wall clock shows. Otherwise an answer waits for a new one. If no signer
- * is reachable, the client falls back to its stored proof, or to a wall clock that the answering node confirms.
+ * is reachable, the client falls back to its stored proof, or to a wall clock that the answering node confirms. The
+ * roots and {@code Date} headers of other operators, which {@code MirrorPoller} collects, can only raise that bound.
  *
  * <p>A shield's proof is as good only together with the device's evidence: its stored proof of the origin, or else its
  * wall clock. A client that has shields uses no fallback by default.

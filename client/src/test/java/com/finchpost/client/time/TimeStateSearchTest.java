@@ -178,7 +178,8 @@ class TimeStateSearchTest {
                 }
                 assertThat(count).as("searches in %s", history).isLessThan(TimeSynchronizer.MAX_SEARCHES_PER_ANSWER);
                 if (!hasOrigin && (accepted == AcceptedProofs.ORIGIN || random.nextBoolean())) {
-                    return checkVerdict(state.findFallback(root, null, TimeSource.DELEGATED_PROOF, readClocks()), root);
+                    return checkVerdict(
+                            state.findFallback(root, null, List.of(), TimeSource.DELEGATED_PROOF, readClocks()), root);
                 }
                 receiveProof(accepted);
             }

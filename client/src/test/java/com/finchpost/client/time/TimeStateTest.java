@@ -33,6 +33,7 @@ class TimeStateTest {
             @Nullable String missing,
             @Nullable String minSource,
             @Nullable Long date,
+            @Nullable List<Long> operatorDates,
             @Nullable String expected,
             @Nullable Long upperBound) {
         RootTime getRoot() {
@@ -103,7 +104,11 @@ class TimeStateTest {
             case "fallback" -> {
                 ServerDate date = step.date() == null ? null : new ServerDate(step.date(), now, now);
                 TimeSource minSource = TimeSource.valueOf(step.minSource().toUpperCase(Locale.ROOT));
-                yield describeVerdict(state.findFallback(step.getRoot(), date, minSource, now), step);
+                List<ServerDate> dates = Stream.ofNullable(step.operatorDates())
+                        .flatMap(List::stream)
+                        .map(dateMillis -> new ServerDate(dateMillis, now, now))
+                        .toList();
+                yield describeVerdict(state.findFallback(step.getRoot(), date, dates, minSource, now), step);
             }
             case "renewal" -> state.isRenewalDue(AcceptedProofs.ORIGIN_OR_DELEGATED, now) ? "due" : "not_due";
             case "missing_signers" ->
