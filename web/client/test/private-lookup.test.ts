@@ -167,6 +167,9 @@ describe('a private client', { concurrency: true }, () => {
   it('finds a newer gateway if all that it knows are offline', async (context) => {
     const fleet = new PrivateFleet([{}, ...Array<object>(8).fill({ status: 'offline' }), {}]);
     fleet.config = { ...fleet.config, origins: [], mirrors: fleet.config.mirrors.slice(0, 9) };
+    const { intercept } = fleet;
+    fleet.intercept = (request) =>
+      request.nodeId === 'mirror-0' ? intercept(request) : createResponse(new Uint8Array(), 404);
     const client = await fleet.openPrivateClient(context);
 
     assert.equal((await client.lookupCompanies(['shop.example'])).companies[0]?.score, SCORE);
