@@ -3,12 +3,22 @@
 **Found by** a review of the known issues, by a model. It is the remainder of [the slewed clock](slew-without-signer.md), and the same for a clock that was set back unobserved or never proven.
 
 **Symptom.** In a network without shields, the origin was down and a device's clock was slow. The client accepted an expired root from a mirror whose `Date` header matched that clock, although two honest mirrors knew the time.
-With a stored proof, it accepted that root from the honest mirrors too.
 
 **Cause.** The fallback used the device's clocks and the answering node's header, and nothing that any other node knew.
 
 **Fix.** Before the fallback accepts a root, the client [polls](../../docs/design/time.md#the-fallback) other operators' mirrors for their root. The roots raise the lower bound on the present, which already exposed slow clocks.
 The upper bound is at least the time that over half of the operators' `Date` headers have reached. Both clients have the rule, with shared vectors.
+
+Measured once on a busy host, with one origin node and three mirrors as processes. The origin was killed, and a server that replayed answers with a forged header replaced one mirror.
+A preloaded library advanced the mirrors' wall clocks by 310 s and the device's by 40 s, and a new boot id hid the difference.
+
+| Device | Mirrors | Before, Java and Node | Now, Java and Node |
+|---|---|---|---|
+| Set back by 270 s after a proof; the root is over 310 s old | One liar, two honest | Accepted | Refused |
+| 270 s slow and never proven; the same root | One liar, two honest | Accepted | Refused |
+| Correct; a fresh root | One honest, one silent, one whose header is an hour ahead | Answered in 9 and 12 s | Answered in 19 and 20 s |
+
+A slewed clock was tested only with simulated clocks.
 
 **Cost.** Only lookups that use the fallback pay.
 

@@ -18,3 +18,5 @@ A fast clock whose node has had no majority for over 3 s delays the signing by o
 
 **Tests.** `ClusterClockTest.pausedNodeSetsNoClusterTimeUntilTheThirdReturns` runs two clocks against each other. Three earlier cases expected a fast clock without a median to lose, which is this bug.
 They now supply the median that such a node reports, and assert the same times.
+
+With the tester's pause of 320 s, both nodes now report that they have no cluster time, and the client accepts nothing.
