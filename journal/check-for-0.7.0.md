@@ -75,7 +75,7 @@ A tester who wrote none of these changes read their diffs. Only the first row wa
 
 | Change | Verdict |
 |---|---|
-| Probes after a silent mirror, `6784d62a` | The TypeScript port matches the Java line by line, and replays 200 recorded traces of the scenario (47,065 steps). With the rule disabled, the 100 traces with default parameters fail; the 100 with a browser's and all 23 shared vectors pass. So no committed test protects the port. A mirror that is too overloaded to refuse within 5 s also counts as silent, which is unmeasured |
+| Probes after a silent mirror, `6784d62a` | The TypeScript port matches the Java line by line, and replays 200 recorded traces of the scenario (47,065 steps). With the rule disabled, the 100 traces with default parameters fail; the 100 with a browser's and all 23 shared vectors pass. So no committed test protected the port. The vector `mirrors refuse, and then are silent to probes` was added since, and fails without the rule. A mirror that is too overloaded to refuse within 5 s also counts as silent, which is unmeasured |
 | Interrupted mirror, `1aee5c79` | The same rule in both languages |
 | `SuspendableTransport` | The checker is as strict. No request now starts during a jump |
 | `paused-state-holder` and its driver | Stricter: both earlier holders remain, and only the added one may fail |
@@ -84,4 +84,4 @@ A tester who wrote none of these changes read their diffs. Only the first row wa
 | `RequestLimitsTest` | The floods are as strict. **Weaker than in 0.6.0** for a shared address: one of 20 responses must have `Retry-After`, not all. That follows the design; distinct addresses keep the old assertion |
 | `SynchronizerTest`, `55608374` | The same assertions on an **easier start**: no version is sealed while the fleet joins. A new test covers the resulting gap with one mirror, without its repair |
 | Web tests in virtual time, `120dbbf3` and `7a6f04d0` | As strict, with added cases |
-| The move to a nearer region, `19db6127` | **Weaker, and reverted** in `d7603e6b`. The real clients skipped a minute per lookup, which left only the simulated Java policy with a bound. They have their limits again, so [an open fault](bugs/delayed-probe-keeps-a-neighbouring-region.md) can fail them on an overloaded machine |
+| The move to a nearer region, `19db6127` | **Weaker, and reverted** in `d7603e6b`. The real clients skipped a minute per lookup, which left only the simulated Java policy with a bound. They have their limits again, and [the fault](bugs/delayed-probe-keeps-a-neighbouring-region.md) that could fail them on an overloaded machine was fixed later |

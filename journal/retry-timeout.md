@@ -83,7 +83,10 @@ With one seed, half of the mirrors silent rose from 140 to 152 ms, and four regi
 Three older faults showed as the tests' random draws changed, and were fixed. Silent mirrors could take every token from an open connection to a shield. A client that had been offline backed off as if nodes were shedding it.
 One refusal among three silent attempts started an overload's backoff.
 
-A raised timeout could keep a client on a slow mirror, so the client still sends a probe every 20 s.
+A raised timeout could keep a client on a slow mirror, so the client still sends a probe every 20 s. It also [disabled the failover](bugs/late-answer-disables-failover.md), whose fix slows the recovery of the 2 s queue.
+
+`OriginLoadTest`'s `cpu 4 ms` is deterministic: two processes, each with one seed repeated, gave identical counts. The origin's share is at most 0.25% against a limit of 0.6%, but the slowest browser lookup takes over 9 s of its 10 s.
+So load cannot fail it, but any change to the policy's random draws can.
 
 `steadyTrafficMeetsTheTargetWithFewHandshakes` judged the warm p99 of 80 clients by one seed, and 3 of 40 seeds failed it before the change, and 4 after. It now pools seeds 1 to 5, with the same limits. Seed 1 passes again since later changes, and is also judged alone.
 

@@ -9,5 +9,6 @@ In the simulator, an interruption of 8 s hid 10 and 14 of 48 mirrors; one of 2 s
 
 **Fix.** An unreachable mirror or shield has finally failed only after failures that are 10 s apart (`scan_delay_millis`). `InterruptedMirrorTest` finds all 48.
 A search in which every node fails can last up to 10 s longer, plus the wait for the scan's next pass.
+The first version counted only a search's own first failure, which [delayed concurrent lookups](concurrent-lookups-fail-late.md).
 
 **Not adopted.** The same rule for origin nodes. Their requests are rationed, so 56 of 500 concurrent lookups did not end in time. They are asked from 1.5 s on anyway.

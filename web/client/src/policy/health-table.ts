@@ -21,6 +21,10 @@ class NodeHealth {
   attemptedMillis = 0;
   answeredMillis = 0;
   failedMillis = 0;
+  /** The latest failure that another has followed after at least `scanDelayMillis`, or -1. */
+  confirmedFailureMillis = -1;
+  /** The times of the failures after `confirmedFailureMillis`, in ascending order. */
+  readonly unconfirmedFailuresMillis: number[] = [];
   /** The node is not asked again before this time. */
   eligibleMillis = 0;
   /** Until this time, healthy nodes are selected first. */
@@ -131,6 +135,7 @@ export class HealthTable {
       health.failedMillis = nowMillis;
     }
     health.failureKind = kind;
+    this.#confirmEarlierFailures(health);
     const backoffMillis = Math.max(
       Math.min(BACKOFF_STEP_MILLIS * health.failureCount, parameters.maxDelayMillis),
       Math.min(retryAfterMillis, PENALTY_MILLIS),
@@ -148,6 +153,8 @@ export class HealthTable {
     budget.recordConnectionEnd(node);
     const health = this.#getOrAddHealth(node.url);
     health.eligibleMillis = Math.max(health.eligibleMillis, nowMillis + parameters.roundMillis);
+    // Otherwise a search would never end after the failure of a node that cannot be asked again.
+    this.#confirmEarlierFailures(health);
   }
 
   /** A silent node is always cancelled before its timeout, so this is how the table learns of it. */
@@ -272,6 +279,19 @@ export class HealthTable {
 
   #removePreferred(node: NodeEntry): void {
     this.preferredUrls = this.preferredUrls.filter((url) => url !== node.url);
+  }
+
+  /** Records a failure at the present time, which shows that the older ones were no short interruption. */
+  #confirmEarlierFailures(health: NodeHealth): void {
+    const { nowMillis, parameters } = this.context;
+    const latestMillis =
+      nowMillis - Math.min(parameters.scanDelayMillis, parameters.unreachableSearchMillis);
+    const failuresMillis = health.unconfirmedFailuresMillis;
+    failuresMillis.push(nowMillis);
+    while (failuresMillis[0] !== undefined && failuresMillis[0] <= latestMillis) {
+      health.confirmedFailureMillis = failuresMillis[0];
+      failuresMillis.shift();
+    }
   }
 
   #getOrAddHealth(url: string): NodeHealth {

@@ -37,13 +37,21 @@ export class LookupSchedule {
       ),
     );
     if (roundIndex === FIRST_ROUND) {
-      delayMillis = Math.max(this.#startFirstRound(search), context.retryTimeout.getMillis());
+      delayMillis = Math.max(
+        this.#startFirstRound(search),
+        Math.min(
+          context.retryTimeout.getMillis(),
+          context.retryTimeout.computeMaxWaitMillis(search),
+        ),
+      );
     } else if (roundIndex === HEDGE_ROUND) {
       if (search.attemptsByUrl.size === 0) this.#startRetries(search, 1, 0);
       else if (context.hasSpareCapacity() && !latency.isAway())
         this.#tryRetry(search, selector.selectProven(search));
       delayMillis = coldMillis - latency.getWarmDelayMillis();
     } else if (!this.#awaitsDownloads(search)) {
+      if (this.#needsDistantRetry(search))
+        this.#tryRetry(search, context.selector.selectDistant(search));
       if (roundIndex > FAILOVER_ROUND && this.isScanning(search)) {
         this.#startScanRound(search);
       } else if (
@@ -335,6 +343,18 @@ export class LookupSchedule {
       this.#startIfPresent(search, selector.selectAny(search));
     }
     this.scannedCount += search.attemptCount - earlierCount;
+  }
+
+  /** A raised `RetryTimeout` allows few retries before a deadline, so one of them must leave a region that may be lost. */
+  #needsDistantRetry(search: Search): boolean {
+    const { directory, latency, parameters, retryTimeout } = this.context;
+    return (
+      retryTimeout.isRaised() &&
+      this.context.computeStallMillis(search) >= parameters.maxDelayMillis &&
+      !search
+        .listAttempts()
+        .some(({ node }) => directory.isMirror(node) && node.region !== latency.getSearchRegion())
+    );
   }
 
   #computeScanDelayMillis(): number {

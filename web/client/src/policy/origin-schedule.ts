@@ -46,8 +46,7 @@ export class OriginSchedule {
     const awaitsOrigin = search.listAttempts().some(({ node }) => directory.isOrigin(node));
     if (
       nowMillis < search.originDueMillis ||
-      (search.attemptsByUrl.size > 0 &&
-        nowMillis - search.startMillis < 2 * context.retryTimeout.getMillis()) ||
+      this.#awaitsRetryTimeout(search) ||
       (awaitsDownloads && (search.hasExclusiveAttempt() || awaitsOrigin))
     )
       return false;
@@ -81,6 +80,21 @@ export class OriginSchedule {
         (context.latency.usesOrigin() && !breaker.isOverloaded())) &&
       stallMillis >= this.#computeStallLimitMillis()
     );
+  }
+
+  /** Pending attempts may be in a queue on the client's link, which a connection to the origin would lengthen. */
+  #awaitsRetryTimeout(search: Search): boolean {
+    const { directory, nowMillis, retryTimeout } = this.context;
+    const timeoutMillis = retryTimeout.getMillis();
+    const isEarly =
+      nowMillis - search.startMillis < 2 * timeoutMillis &&
+      retryTimeout.computeMaxWaitMillis(search) > 0;
+    return search
+      .listAttempts()
+      .some(
+        ({ node, startMillis }) =>
+          isEarly || (directory.isOrigin(node) && nowMillis - startMillis < timeoutMillis),
+      );
   }
 
   /** Near the capacity, a few clients find no mirror that admits their handshake, and the origin can absorb those. */

@@ -192,7 +192,6 @@ export class PolicyContext {
     const { node } = attempt;
     const failureCount = search.countFailures(node) + 1;
     const earlier = search.failuresByUrl.get(node.url);
-    const firstFailedMillis = earlier?.firstFailedMillis ?? this.nowMillis;
     this.removeAttempt(search, attempt);
     search.failuresByUrl.delete(node.url);
     search.failuresByUrl.set(node.url, {
@@ -200,7 +199,6 @@ export class PolicyContext {
       // A deferral must not prolong the search for a node that has already failed it.
       failure: failure.kind === 'deferred' && earlier ? earlier.failure : failure,
       failureCount,
-      firstFailedMillis,
       failedMillis: this.nowMillis,
     });
     if (failure.kind === 'deferred') {

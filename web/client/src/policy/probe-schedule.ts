@@ -16,7 +16,7 @@ const MIN_GAIN_MILLIS = 15;
 
 /** Looks for a nearer mirror, a more current one, or a standby. Probes start only after a lookup, so an idle client sends nothing. */
 export class ProbeSchedule {
-  /** The regions that were no nearer than the current one. */
+  /** The regions that were no nearer than the current one, the least recently probed first. */
   readonly probedRegions = new Set<string>();
   intervalMillis = MIN_INTERVAL_MILLIS;
   dueMillis = 0;
@@ -182,13 +182,14 @@ export class ProbeSchedule {
       const width = this.#roundCount === 0 && !usesMirror && !this.#hasLeftOverload ? MAX_WIDTH : 1;
       addSelected(isHomeTurn ? latency.homeRegion : otherRegion, width);
     }
-    // A queue on the client's link looks like distance.
     const isFar =
       !latency.isHomeConfigured &&
-      !this.context.retryTimeout.wasRecentlyLate() &&
       !latency.usesOrigin() &&
       Math.min(latency.getRoundTripMillis(), latency.homeRoundTripMillis) > parameters.nearbyMillis;
-    for (const region of isFar ? directory.regions : []) {
+    // A queue on the client's link looks like distance.
+    for (const region of isFar && !this.context.retryTimeout.wasRecentlyLate()
+      ? directory.regions
+      : []) {
       if (region !== currentRegion && !this.probedRegions.has(region)) {
         // A region that has not answered when others have gets several probes.
         addSelected(region, this.probedRegions.size === 0 ? 1 : MAX_WIDTH);
@@ -206,6 +207,13 @@ export class ProbeSchedule {
       // The hedge needs a second live mirror, and a browser cannot see that a loser has connected.
       mirrors.push(...losers);
       if (losers.length === 0) addSelected(currentRegion, 1);
+    }
+    const [oldestRegion] = this.probedRegions;
+    if (isFar && oldestRegion !== undefined) {
+      // A delayed probe looks like distance too, so each round measures one of these regions again.
+      this.probedRegions.delete(oldestRegion);
+      this.probedRegions.add(oldestRegion);
+      addSelected(oldestRegion, 1);
     }
     return mirrors;
   }

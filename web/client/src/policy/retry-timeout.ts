@@ -33,6 +33,15 @@ export class RetryTimeout {
     return this.getMillis() > 0;
   }
 
+  /**
+   * Returns the time until `search` or the client has had no answer for the maximum timeout. No wait
+   * for the timeout lasts longer, or every lookup with a deadline of 10 s would end before it.
+   */
+  computeMaxWaitMillis(search: Search): number {
+    const { context } = this;
+    return Math.max(0, 2 * context.parameters.maxDelayMillis - context.computeStallMillis(search));
+  }
+
   /** Whether one of the recent answers was late. */
   wasRecentlyLate(): boolean {
     return this.context.nowMillis < this.#memoryEndMillis;
@@ -87,7 +96,8 @@ export class RetryTimeout {
     const latestMillis = nowMillis - intervalMillis;
     return (
       this.#retriedMillis <= latestMillis &&
-      search.listAttempts().every(({ startMillis }) => startMillis <= latestMillis)
+      (this.computeMaxWaitMillis(search) === 0 ||
+        search.listAttempts().every(({ startMillis }) => startMillis <= latestMillis))
     );
   }
 

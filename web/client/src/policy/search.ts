@@ -26,7 +26,6 @@ export interface FailedNode {
   readonly node: NodeEntry;
   readonly failure: Failure;
   readonly failureCount: number;
-  readonly firstFailedMillis: number;
   readonly failedMillis: number;
 }
 

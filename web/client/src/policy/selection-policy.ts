@@ -526,14 +526,13 @@ export class SelectionPolicy {
   /** The failures of concurrent lookups count too, except refusals, which may depend on the query. */
   #hasFinallyFailed(search: Search, node: NodeEntry): boolean {
     const failed = search.failuresByUrl.get(node.url);
-    const { failureCount, failedMillis, failureKind } = this.#context.table.getHealth(node);
-    const { scanDelayMillis, unreachableSearchMillis } = this.#context.parameters;
+    const { confirmedFailureMillis, failureCount, failedMillis, failureKind } =
+      this.#context.table.getHealth(node);
     // A mirror that the scan reaches late could otherwise fail twice within one short interruption.
     if (
-      failed?.failure.kind === 'unreachable' &&
+      (failed?.failure.kind ?? failureKind) === 'unreachable' &&
       !this.#context.directory.isOrigin(node) &&
-      Math.max(failed.failedMillis, failedMillis) - failed.firstFailedMillis <
-        Math.min(scanDelayMillis, unreachableSearchMillis)
+      confirmedFailureMillis < search.startMillis
     )
       return false;
     if (failed && (failed.failureCount >= PASS_COUNT || isTemporary(failed.failure))) return true;

@@ -6,6 +6,7 @@ import com.finchpost.protocol.directory.NodeAddress;
 import com.google.common.collect.Comparators;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -133,6 +134,7 @@ final class HealthTable {
             health.failedMillis = context.nowMillis;
         }
         health.failureKind = failure.kind();
+        confirmEarlierFailures(health);
         long backoffMillis = Math.max(
                 Math.min(BACKOFF_STEP_MILLIS * health.failureCount, context.parameters.maxDelayMillis()),
                 Math.min(failure.retryAfterMillis(), PENALTY_MILLIS));
@@ -154,6 +156,8 @@ final class HealthTable {
         context.budget.recordConnectionEnd(node);
         NodeHealth health = getOrAddHealth(node.url());
         health.eligibleMillis = Math.max(health.eligibleMillis, context.nowMillis + context.parameters.roundMillis());
+        // Otherwise a search would never end after the failure of a node that cannot be asked again.
+        confirmEarlierFailures(health);
     }
 
     /** A silent node is always cancelled before its timeout, so this is how the table learns of it. */
@@ -264,6 +268,17 @@ final class HealthTable {
             getOrAddHealth(expiry.url()).penaltyEndMillis = Math.min(expiry.untilMillis(), nowMillis + DEMOTION_MILLIS);
         }
         scanIndex = Math.max(0, state.scanIndex());
+    }
+
+    /** Records a failure at the present time, which shows that the older ones were no short interruption. */
+    private void confirmEarlierFailures(NodeHealth health) {
+        long latestMillis = context.nowMillis
+                - Math.min(context.parameters.scanDelayMillis(), context.parameters.unreachableSearchMillis());
+        Deque<Long> failuresMillis = health.unconfirmedFailuresMillis;
+        failuresMillis.addLast(context.nowMillis);
+        while (!failuresMillis.isEmpty() && failuresMillis.getFirst() <= latestMillis) {
+            health.confirmedFailureMillis = failuresMillis.removeFirst();
+        }
     }
 
     private NodeHealth getOrAddHealth(String url) {

@@ -48,7 +48,9 @@ final class LookupSchedule {
                 context.random.drawInteger(
                         Math.min(ROUND_MILLIS_PER_LOOKUP * context.lookupCount, 2L * parameters.maxDelayMillis())));
         if (roundIndex == FIRST_ROUND) {
-            delayMillis = Math.max(startFirstRound(search), context.retryTimeout.getMillis());
+            delayMillis = Math.max(
+                    startFirstRound(search),
+                    Math.min(context.retryTimeout.getMillis(), context.retryTimeout.computeMaxWaitMillis(search)));
         } else if (roundIndex == HEDGE_ROUND) {
             if (search.attemptsByUrl.isEmpty()) {
                 startRetries(search, 1, 0);
@@ -57,6 +59,9 @@ final class LookupSchedule {
             }
             delayMillis = coldMillis - latency.getWarmDelayMillis();
         } else if (!awaitsDownloads(search)) {
+            if (needsDistantRetry(search)) {
+                tryRetry(search, selector.selectDistant(search));
+            }
             if (roundIndex > FAILOVER_ROUND && isScanning(search)) {
                 startScanRound(search);
             } else if (roundIndex <= SECOND_FAILOVER_ROUND
@@ -76,6 +81,15 @@ final class LookupSchedule {
         // An overloaded node's answer or refusal comes late, and another request would not speed it up.
         search.roundDueMillis = context.nowMillis
                 + Math.max(delayMillis, context.breaker.isOverloaded() ? parameters.roundMillis() : 0);
+    }
+
+    /** A raised {@link RetryTimeout} allows few retries before a deadline, so one of them must leave a region that may be lost. */
+    private boolean needsDistantRetry(Search search) {
+        return context.retryTimeout.isRaised()
+                && context.computeStallMillis(search) >= parameters.maxDelayMillis()
+                && search.attemptsByUrl.values().stream()
+                        .noneMatch(attempt -> context.directory.isMirror(attempt.node)
+                                && !attempt.node.region().equals(latency.getSearchRegion()));
     }
 
     /** A failover attempt that has connected is about to answer, so the next round would only add handshakes. */

@@ -1,5 +1,7 @@
 package com.finchpost.client.policy;
 
+import java.util.ArrayDeque;
+import java.util.Deque;
 import org.jspecify.annotations.Nullable;
 
 /** One row of the {@link HealthTable}. A time of 0 means never. */
@@ -10,6 +12,12 @@ final class NodeHealth {
     long attemptedMillis;
     long answeredMillis;
     long failedMillis;
+
+    /** The latest failure that another has followed after at least {@code scanDelayMillis}, or -1. */
+    long confirmedFailureMillis = -1;
+
+    /** The times of the failures after {@link #confirmedFailureMillis}, in ascending order. */
+    final Deque<Long> unconfirmedFailuresMillis = new ArrayDeque<>(1);
 
     /** The node is not asked again before this time. */
     long eligibleMillis;

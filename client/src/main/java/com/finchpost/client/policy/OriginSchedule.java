@@ -33,8 +33,7 @@ final class OriginSchedule {
     private boolean isDue(Search search, boolean awaitsDownloads) {
         NodeDirectory directory = context.directory;
         if (context.nowMillis < search.originDueMillis
-                || (!search.attemptsByUrl.isEmpty()
-                        && context.nowMillis - search.startMillis < 2 * context.retryTimeout.getMillis())
+                || awaitsRetryTimeout(search)
                 || (awaitsDownloads && (search.hasExclusiveAttempt() || awaitsOrigin(search)))) {
             return false;
         }
@@ -71,6 +70,17 @@ final class OriginSchedule {
         }
         boolean isShed = !context.breaker.isOverloadConfirmed() && context.stallMillis >= SHED_ORIGIN_MILLIS;
         return isShed ? 0 : parameters.overloadMillis();
+    }
+
+    /** Pending attempts may be in a queue on the client's link, which a connection to the origin would lengthen. */
+    private boolean awaitsRetryTimeout(Search search) {
+        long timeoutMillis = context.retryTimeout.getMillis();
+        boolean isEarly = context.nowMillis - search.startMillis < 2 * timeoutMillis
+                && context.retryTimeout.computeMaxWaitMillis(search) > 0;
+        return search.attemptsByUrl.values().stream()
+                .anyMatch(attempt -> isEarly
+                        || (context.directory.isOrigin(attempt.node)
+                                && context.nowMillis - attempt.startMillis < timeoutMillis));
     }
 
     private boolean awaitsOrigin(Search search) {

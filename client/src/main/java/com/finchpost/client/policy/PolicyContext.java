@@ -187,13 +187,11 @@ final class PolicyContext {
         NodeAddress node = attempt.node;
         removeAttempt(search, attempt);
         FailedNode earlier = search.failuresByUrl.get(node.url());
-        long firstFailedMillis = earlier == null ? nowMillis : earlier.firstFailedMillis();
         boolean isDeferred = failure.kind() == Failure.Kind.DEFERRED;
         // A deferral must not prolong the search for a node that has already failed it.
         Failure recorded = isDeferred && earlier != null ? earlier.failure() : failure;
         search.failuresByUrl.putLast(
-                node.url(),
-                new FailedNode(node, recorded, search.countFailures(node) + 1, firstFailedMillis, nowMillis));
+                node.url(), new FailedNode(node, recorded, search.countFailures(node) + 1, nowMillis));
         if (isDeferred) {
             table.recordDeferral(node);
             return;

@@ -5,7 +5,7 @@ import com.finchpost.protocol.directory.NodeAddress;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Set;
+import java.util.SequencedSet;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -28,8 +28,8 @@ final class ProbeSchedule {
     /** A probed mirror must be nearer by this much. */
     private static final long MIN_GAIN_MILLIS = 15;
 
-    /** The regions that were no nearer than the current one. */
-    final Set<String> probedRegions = new LinkedHashSet<>();
+    /** The regions that were no nearer than the current one, the least recently probed first. */
+    final SequencedSet<String> probedRegions = new LinkedHashSet<>();
 
     long intervalMillis = MIN_INTERVAL_MILLIS;
     long dueMillis;
@@ -193,13 +193,12 @@ final class ProbeSchedule {
                 addSelected(mirrors, isHomeTurn ? home : latency.usesOrigin() ? null : latency.currentRegion);
             }
         }
-        // A queue on the client's link looks like distance.
         boolean isFar = !latency.isHomeConfigured
-                && !context.retryTimeout.wasRecentlyLate()
                 && !latency.usesOrigin()
                 && latency.getRoundTripMillis() > parameters.nearbyMillis()
                 && latency.homeRoundTripMillis > parameters.nearbyMillis();
-        if (isFar) {
+        // A queue on the client's link looks like distance.
+        if (isFar && !context.retryTimeout.wasRecentlyLate()) {
             for (String region : context.directory.getRegions()) {
                 if (!region.equals(latency.currentRegion) && !probedRegions.contains(region)) {
                     // A region that has not answered when others have gets several probes.
@@ -218,6 +217,11 @@ final class ProbeSchedule {
             if (mirrors.isEmpty()) {
                 addSelected(mirrors, latency.currentRegion);
             }
+        }
+        if (isFar && !probedRegions.isEmpty()) {
+            // A delayed probe looks like distance too, so each round measures one of these regions again.
+            probedRegions.addLast(probedRegions.getFirst());
+            addSelected(mirrors, probedRegions.getLast());
         }
         return mirrors;
     }

@@ -37,6 +37,14 @@ final class RetryTimeout {
         return getMillis() > 0;
     }
 
+    /**
+     * Returns the time until {@code search} or the client has had no answer for the maximum timeout. No wait for the timeout
+     * lasts longer, or every lookup with a deadline of 10 s would end before it.
+     */
+    long computeMaxWaitMillis(Search search) {
+        return Math.max(0, 2L * parameters.maxDelayMillis() - context.computeStallMillis(search));
+    }
+
     /** Returns whether one of the recent answers was late. */
     boolean wasRecentlyLate() {
         return context.nowMillis < memoryEndMillis;
@@ -88,7 +96,9 @@ final class RetryTimeout {
         }
         long latestMillis = context.nowMillis - intervalMillis;
         return retriedMillis <= latestMillis
-                && search.attemptsByUrl.values().stream().allMatch(attempt -> attempt.startMillis <= latestMillis);
+                && (computeMaxWaitMillis(search) == 0
+                        || search.attemptsByUrl.values().stream()
+                                .allMatch(attempt -> attempt.startMillis <= latestMillis));
     }
 
     void recordRetry() {

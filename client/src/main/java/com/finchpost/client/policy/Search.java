@@ -48,8 +48,8 @@ final class Search {
         }
     }
 
-    /** A node's last failure in this search, the number of its failures, and when it first and last failed. */
-    record FailedNode(NodeAddress node, Failure failure, int failureCount, long firstFailedMillis, long failedMillis) {}
+    /** A node's last failure in this search, the number of its failures, and when it last failed. */
+    record FailedNode(NodeAddress node, Failure failure, int failureCount, long failedMillis) {}
 
     final int id;
     final boolean isLookup;

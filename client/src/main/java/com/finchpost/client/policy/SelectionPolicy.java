@@ -543,11 +543,9 @@ public final class SelectionPolicy {
         FailedNode failed = search.failuresByUrl.get(node.url());
         NodeHealth health = table.getHealth(node);
         // A mirror that the scan reaches late could otherwise fail twice within one short interruption.
-        if (failed != null
-                && failed.failure().kind() == Kind.UNREACHABLE
+        if ((failed != null ? failed.failure().kind() : health.failureKind) == Kind.UNREACHABLE
                 && !context.directory.isOrigin(node)
-                && Math.max(failed.failedMillis(), health.failedMillis) - failed.firstFailedMillis()
-                        < Math.min(parameters.scanDelayMillis(), parameters.unreachableSearchMillis())) {
+                && health.confirmedFailureMillis < search.startMillis) {
             return false;
         }
         if (failed != null

@@ -170,6 +170,29 @@ final class DecisionVectors implements SimulatedDevice.Recorder {
                     .forEach(node -> node.behavior = Behavior.STALLING);
             run.runLookups(1, 3, 12_000);
         }));
+        vectors.add(recordVector("a late answer, then lost regions", "r0", Map.of(), run -> {
+            run.fleet.setMirrors(_ -> true, Behavior.HONEST);
+            run.runLookups(2, 1, 1000);
+            Stream.concat(run.fleet.mirrors.stream(), run.fleet.origins.stream())
+                    .forEach(node -> {
+                        node.addedDelayMillis = 4500;
+                        run.fleet.time.scheduleAction(4500, () -> node.addedDelayMillis = 0);
+                    });
+            run.runLookups(1, 1, 10_000);
+            run.fleet.setMirrors(index -> index == 0, Behavior.SILENT);
+            run.fleet.setOrigins(Behavior.SILENT);
+            run.runLookups(1, 1, 10_000);
+            run.fleet.setMirrors(_ -> true, Behavior.SILENT);
+            run.runLookups(3, 1, 5000);
+            run.fleet.setOrigins(Behavior.HONEST);
+            run.runLookups(1, 1, 5000);
+        }));
+        vectors.add(recordVector("mirrors refuse, and then are silent to probes", null, Map.of(), run -> {
+            run.fleet.setMirrors(_ -> true, Behavior.REFUSING);
+            run.runLookups(1, 1, 11_000);
+            run.fleet.setMirrors(_ -> true, Behavior.SILENT);
+            run.runLookups(16, 1, 4000);
+        }));
         Map<String, Integer> narrowScan = Map.of("scan_delay_millis", 2000);
         vectors.add(recordVector("overlapping lookups share a scan", "r0", narrowScan, run -> {
             run.fleet.setMirrors(_ -> true, Behavior.SILENT);
@@ -213,6 +236,12 @@ final class DecisionVectors implements SimulatedDevice.Recorder {
                 run.runLookups(1, 1, 20_000);
             }));
         }
+        vectors.add(recordVector("concurrent lookups share their failures", "r0", shortSearch, run -> {
+            run.fleet.setMirrors(_ -> true, Behavior.REFUSING);
+            run.fleet.setOrigins(Behavior.REFUSING);
+            run.runLookups(1, 1, 20_000);
+            run.runLookups(1, 3, 20_000);
+        }));
         for (int index = 0; index < 4; index++) {
             vectors.add(recordVector("random faults " + index, index % 2 == 0 ? null : "r1", Map.of(), run -> {
                 run.fleet.link = new LinkModel(0.02, 10);

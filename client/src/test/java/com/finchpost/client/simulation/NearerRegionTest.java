@@ -1,7 +1,6 @@
 package com.finchpost.client.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.finchpost.client.policy.PolicyParameters;
 import com.finchpost.client.simulation.SimulatedNode.Behavior;
@@ -9,7 +8,6 @@ import com.finchpost.client.simulation.SimulatedNode.Costs;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Tag;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -30,14 +28,15 @@ class NearerRegionTest {
         }
     }
 
-    /** Expected to fail: docs/known-issues.md. */
-    @Test
-    void clientMovesWithin40SecondsAfterADelayedProbe() {
-        double moveMillis = measureMove(0, 80, 0, 100);
-
-        assertThat(moveMillis).isLessThan(SIMULATED_MILLIS);
-        assertThatThrownBy(() -> assertThat(moveMillis).isLessThan(MAX_MOVE_MILLIS))
-                .isInstanceOf(AssertionError.class);
+    /** journal/bugs/delayed-probe-keeps-a-neighbouring-region.md */
+    @ParameterizedTest
+    @CsvSource({"0", "700", "3000"})
+    void clientMovesWithin40SecondsAfterADelayedProbe(int lateMillis) {
+        for (int seed = 0; seed < 50; seed++) {
+            assertThat(measureMove(seed, 80, lateMillis, 100))
+                    .as("seed %d", seed)
+                    .isLessThan(MAX_MOVE_MILLIS);
+        }
     }
 
     /**
