@@ -166,6 +166,18 @@ tests:
         eval_time: 26m
         exp_samples: [{value: 1}]
 
+  - name: failing certificate orders fire after 2 hours
+    interval: 1m
+    input_series:
+      - {series: 'finchpost_certificate_order_failed', values: 1x130}
+    promql_expr_test:
+      - expr: count(ALERTS{alertstate="firing", alertname="FinchpostCertificateOrderFailing"})
+        eval_time: 119m
+        exp_samples: []
+      - expr: count(ALERTS{alertstate="firing", alertname="FinchpostCertificateOrderFailing"})
+        eval_time: 121m
+        exp_samples: [{value: 1}]
+
   - name: a slow clock fires
     interval: 15s
     input_series:

@@ -91,7 +91,7 @@ groups:
         annotations:
           summary: More mirrors are delisted than at some time in the last hour.
       - alert: FinchpostCertificateExpiring
-        # A short-lived certificate is renewed with a third of its lifetime left.
+        # A short-lived certificate is renewed with half of its lifetime left.
         expr: >-
           finchpost_certificate_expiry_timestamp_seconds - time() < 7 * 86400
           unless finchpost_certificate_expiry_timestamp_seconds - time() > finchpost_certificate_lifetime_seconds / 4
@@ -99,6 +99,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: The HTTPS certificate expires within 7 days, and in the last quarter of its lifetime.
+      - alert: FinchpostCertificateOrderFailing
+        expr: finchpost_certificate_order_failed == 1
+        for: 2h
+        labels: {severity: warning}
+        annotations:
+          summary: The node's ACME orders have failed for 2 hours. Its log has the reason.
       # The age is NaN, which differs from itself, while the mirror has no root.
       - alert: FinchpostMirrorRootOld
         expr: finchpost_mirror_root_age_seconds > 60 or finchpost_mirror_root_age_seconds != finchpost_mirror_root_age_seconds

@@ -97,6 +97,10 @@ public final class HttpServer implements AutoCloseable {
                         stateDirectory.resolve("acme"),
                         runtime.getClock(),
                         (path, content) -> serveChallenge(acmeConfig.challengeListen(), path, content));
+        metrics.registerGauge(
+                "finchpost_certificate_order_failed",
+                "1 if the last ACME order failed.",
+                () -> findCertificateFailure().isPresent() ? 1 : 0);
         tls = createTls(config.tls(), acme, stateDirectory, metrics);
         admission =
                 new AdmissionController(DescriptorLimit.restrictConnections(config.limits()), monthlyTraffic, metrics);
@@ -200,6 +204,11 @@ public final class HttpServer implements AutoCloseable {
     /** Returns when the served certificate expires; empty for plain HTTP. */
     public Optional<Instant> getCertificateExpiry() {
         return tls == null ? Optional.empty() : tls.getExpiry();
+    }
+
+    /** Returns why the last ACME order failed. Reads the file system. */
+    public Optional<String> findCertificateFailure() {
+        return acme == null ? Optional.empty() : acme.findFailure();
     }
 
     /** Sets the value of {@link #NODE_ID_HEADER}. */

@@ -54,7 +54,10 @@ public record ServerConfig(
                 @Nullable String challengeListen,
                 @Nullable String caCertificate) {
             checkArgument(!domains.isEmpty(), "acme.domains needs at least one name");
-            this.domains = List.copyOf(domains);
+            // The host of a URL has brackets around an IPv6 address.
+            this.domains = domains.stream()
+                    .map(domain -> domain.replaceFirst("^\\[(.*)]$", "$1"))
+                    .toList();
             this.email = email;
             this.directoryUrl = requireNonNullElse(directoryUrl, "https://acme-v02.api.letsencrypt.org/directory");
             this.challengeListen = requireNonNullElse(challengeListen, "[::]:80");

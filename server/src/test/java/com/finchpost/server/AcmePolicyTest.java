@@ -7,19 +7,34 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.finchpost.protocol.codec.Json;
 import com.finchpost.server.tls.AcmeClient;
 import java.io.IOException;
+import java.math.BigInteger;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.KeyPair;
 import java.time.Clock;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.Base64;
+import java.util.Date;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
+import org.bouncycastle.asn1.x500.X500Name;
+import org.bouncycastle.asn1.x509.AuthorityKeyIdentifier;
+import org.bouncycastle.asn1.x509.Extension;
+import org.bouncycastle.asn1.x509.GeneralName;
+import org.bouncycastle.asn1.x509.GeneralNames;
+import org.bouncycastle.cert.X509CertificateHolder;
+import org.bouncycastle.cert.jcajce.JcaX509v3CertificateBuilder;
+import org.bouncycastle.openssl.jcajce.JcaPEMWriter;
+import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.shredzone.acme4j.util.KeyPairUtils;
 
 /** Runs against a mock with profiles and renewal information, which Debian's Pebble lacks. It refuses every order. */
 @Tag("integration")
@@ -119,6 +134,59 @@ class AcmePolicyTest extends ServerFixture {
         windowStart = start.minusSeconds(60);
         client.renewIfDue();
         assertThat(orders).singleElement().asString().contains("\"replaces\"");
+    }
+
+    @Test
+    void lastingFailureEndsAtOneOrderADay() {
+        for (int hour = 0; hour < 24 * 10; hour++) {
+            createClient("mirror.test", hour * 3600).renewIfDue();
+        }
+        // At hours 0, 1, 2, 3, 4, 8 and 20, and then every 24 hours.
+        assertThat(orders).hasSize(7 + 9);
+        assertThat(createClient("mirror.test", 0).findFailure().orElseThrow()).contains("too many orders");
+    }
+
+    @Test
+    void hostOfAnIpv6UrlIsOrderedAsAnAddress() {
+        createClient("[::1]", 0).renewIfDue();
+
+        assertThat(orders)
+                .singleElement()
+                .asString()
+                .contains("\"type\":\"ip\"")
+                .doesNotContain("[::1]");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"160, 79, false", "160, 81, true", "2160, 1439, false", "2160, 1441, true"})
+    void renewalStartsAtHalfOfAShortLifetimeAndTwoThirdsOfALongOne(int lifetimeHours, int ageHours, boolean isDue)
+            throws Exception {
+        windowStart = start.plus(Duration.ofDays(100));
+        AcmeClient client = createClient("mirror.test", ageHours * 3600);
+        KeyPair keys = KeyPairUtils.createKeyPair(2048);
+        var name = new X500Name("CN=mirror.test");
+        X509CertificateHolder certificate = new JcaX509v3CertificateBuilder(
+                        name,
+                        BigInteger.ONE,
+                        Date.from(start),
+                        Date.from(start.plus(Duration.ofHours(lifetimeHours))),
+                        name,
+                        keys.getPublic())
+                .addExtension(
+                        Extension.subjectAlternativeName,
+                        false,
+                        new GeneralNames(new GeneralName(GeneralName.dNSName, "mirror.test")))
+                .addExtension(Extension.authorityKeyIdentifier, false, new AuthorityKeyIdentifier(new byte[] {1}))
+                .build(new JcaContentSignerBuilder("SHA256withRSA").build(keys.getPrivate()));
+        Files.createDirectories(client.getCertificateFile().getParent());
+        try (var writer = new JcaPEMWriter(Files.newBufferedWriter(client.getCertificateFile()))) {
+            writer.writeObject(certificate);
+        }
+
+        client.renewIfDue();
+
+        assertThat(orders).hasSize(isDue ? 1 : 0);
+        assertThat(client.findFailure().isPresent()).isEqualTo(isDue);
     }
 
     private AcmeClient createClient(String domain, int elapsedSeconds) {

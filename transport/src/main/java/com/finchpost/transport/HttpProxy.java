@@ -8,6 +8,7 @@ import io.netty.handler.proxy.HttpProxyHandler;
 import io.netty.util.NetUtil;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.PasswordAuthentication;
 import java.net.Proxy;
 import java.net.ProxySelector;
 import java.net.URI;
@@ -23,7 +24,12 @@ import org.jspecify.annotations.Nullable;
 public record HttpProxy(String host, int port, @Nullable String userInfo) {
     /** Returns whether this process connects to {@code url} through a proxy. */
     public static boolean isUsedFor(String url) {
-        return findProxy(Endpoint.parse(url), System.getenv()) != null;
+        return findProxy(url) != null;
+    }
+
+    /** Returns the proxy through which this process connects to {@code url}, or null for a direct connection. */
+    public static @Nullable HttpProxy findProxy(String url) {
+        return findProxy(Endpoint.parse(url), System.getenv());
     }
 
     /**
@@ -48,12 +54,19 @@ public record HttpProxy(String host, int port, @Nullable String userInfo) {
         return url.isEmpty() || isExempt(endpoint, getVariable(environment, "NO_PROXY")) ? null : parseUrl(url);
     }
 
-    ChannelHandler createHandler(InetSocketAddress address) {
+    public @Nullable PasswordAuthentication getCredentials() {
         if (userInfo == null) {
-            return new HttpProxyHandler(address);
+            return null;
         }
         String[] parts = userInfo.split(":", 2);
-        return new HttpProxyHandler(address, parts[0], parts.length > 1 ? parts[1] : "");
+        return new PasswordAuthentication(parts[0], (parts.length > 1 ? parts[1] : "").toCharArray());
+    }
+
+    ChannelHandler createHandler(InetSocketAddress address) {
+        PasswordAuthentication credentials = getCredentials();
+        return credentials == null
+                ? new HttpProxyHandler(address)
+                : new HttpProxyHandler(address, credentials.getUserName(), new String(credentials.getPassword()));
     }
 
     /** Omits the credentials. */

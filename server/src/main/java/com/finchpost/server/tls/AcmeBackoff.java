@@ -19,9 +19,18 @@ import org.shredzone.acme4j.exception.AcmeRateLimitedException;
 final class AcmeBackoff {
     private static final int FORMAT = 1;
 
-    /** At most four orders in any hour. Let's Encrypt allows five failed validations. */
-    private static final List<Duration> DELAYS =
-            List.of(Duration.ofMinutes(1), Duration.ofMinutes(4), Duration.ofMinutes(16), Duration.ofMinutes(59));
+    /**
+     * At most four orders in any hour, where Let's Encrypt allows five failed validations. It pauses a name whose failures
+     * exceed one a day for long.
+     */
+    private static final List<Duration> DELAYS = List.of(
+            Duration.ofMinutes(1),
+            Duration.ofMinutes(4),
+            Duration.ofMinutes(16),
+            Duration.ofMinutes(59),
+            Duration.ofHours(4),
+            Duration.ofHours(12),
+            Duration.ofDays(1));
 
     record Failure(int format, List<String> domains, int count, long timeMillis, long retryMillis, String reason) {}
 
@@ -50,8 +59,9 @@ final class AcmeBackoff {
                 .filter(Duration::isPositive);
     }
 
-    boolean hasFailure() {
-        return readFailure().isPresent();
+    /** Returns why the last order failed, or empty if it succeeded. */
+    Optional<String> findFailure() {
+        return readFailure().map(this::describeFailure);
     }
 
     /** Starts the next delay, and returns the exception to report. */

@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import com.finchpost.files.DurableFiles;
 import com.finchpost.server.ServerConfig;
-import com.finchpost.transport.ClientTls;
 import com.google.common.collect.Comparators;
 import com.google.common.net.InetAddresses;
 import java.io.Closeable;
@@ -27,7 +26,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.Collectors;
-import javax.net.ssl.SSLContext;
 import org.jspecify.annotations.Nullable;
 import org.shredzone.acme4j.AccountBuilder;
 import org.shredzone.acme4j.Authorization;
@@ -63,6 +61,9 @@ public final class AcmeClient {
     /** Let's Encrypt certifies IP addresses only in this profile, for 160 hours. */
     private static final String IP_ADDRESS_PROFILE = "shortlived";
 
+    /** Let's Encrypt asks for a renewal at half of a shorter lifetime, and otherwise at two thirds. */
+    private static final Duration SHORT_LIFETIME = Duration.ofDays(10);
+
     private final ServerConfig.Acme config;
     private final Path directory;
     private final Clock clock;
@@ -88,6 +89,11 @@ public final class AcmeClient {
         return directory.resolve("certificate.pem");
     }
 
+    /** Returns why the last order failed, and when the next is sent. Any thread may call it, also during an order. */
+    public Optional<String> findFailure() {
+        return backoff.findFailure();
+    }
+
     /** Orders a certificate unless the stored one is unexpired and covers all domains. */
     public void obtainIfUnusable() throws IOException {
         if (readCertificate()
@@ -97,11 +103,11 @@ public final class AcmeClient {
         }
     }
 
-    /** Orders a certificate when the ACME server suggests it, or in the last third of the lifetime. A failure is logged. */
+    /** Orders a certificate when the ACME server suggests it, or late in the lifetime. A failure is logged. */
     public void renewIfDue() {
         try {
             X509Certificate stored = readCertificate().orElse(null);
-            if (stored == null || isInLastThird(stored) || isRenewalSuggested(stored)) {
+            if (stored == null || isRenewalDue(stored) || isRenewalSuggested(stored)) {
                 orderCertificate(stored);
             }
         } catch (IOException e) {
@@ -131,11 +137,10 @@ public final class AcmeClient {
         }
     }
 
-    private boolean isInLastThird(X509Certificate certificate) {
-        return hasElapsed(
-                certificate.getNotBefore().toInstant(),
-                certificate.getNotAfter().toInstant(),
-                2.0 / 3);
+    private boolean isRenewalDue(X509Certificate certificate) {
+        Instant start = certificate.getNotBefore().toInstant();
+        Instant end = certificate.getNotAfter().toInstant();
+        return hasElapsed(start, end, start.until(end).compareTo(SHORT_LIFETIME) < 0 ? 0.5 : 2.0 / 3);
     }
 
     /** Asks for the renewal information of RFC 9773, by which an authority announces a revocation. */
@@ -143,7 +148,7 @@ public final class AcmeClient {
         if (clock.instant().isBefore(nextRenewalInfoTime)) {
             return false;
         }
-        try (HttpClient httpClient = createHttpClient()) {
+        try (HttpClient httpClient = AcmeHttpClients.createClient(config)) {
             Session session = createSession(httpClient);
             if (!supportsRenewalInfo(session)) {
                 return false;
@@ -181,7 +186,7 @@ public final class AcmeClient {
             order.profile(IP_ADDRESS_PROFILE);
         }
         // A server refuses to replace a certificate twice, so the order after a failed one names none.
-        if (replaced != null && !backoff.hasFailure() && supportsRenewalInfo(session)) {
+        if (replaced != null && backoff.findFailure().isEmpty() && supportsRenewalInfo(session)) {
             order.replaces(replaced);
         }
         return order.create();
@@ -190,7 +195,7 @@ public final class AcmeClient {
     private void orderCertificate(@Nullable X509Certificate replaced) throws IOException {
         backoff.checkOrderAllowed();
         LOG.info("Requesting a certificate for {} from {}", config.domains(), config.directoryUrl());
-        try (HttpClient httpClient = createHttpClient()) {
+        try (HttpClient httpClient = AcmeHttpClients.createClient(config)) {
             Order order = createOrder(createSession(httpClient), replaced);
             for (Authorization authorization : order.getAuthorizations()) {
                 if (authorization.getStatus() != Status.VALID) {
@@ -250,17 +255,6 @@ public final class AcmeClient {
             DurableFiles.writePrivateFile(file, pem.toString().getBytes(US_ASCII));
         }
         return KeyPairUtils.readKeyPair(new StringReader(Files.readString(file)));
-    }
-
-    private HttpClient createHttpClient() throws GeneralSecurityException {
-        HttpClient.Builder builder = HttpClient.newBuilder();
-        if (config.caCertificate() != null) {
-            SSLContext context = SSLContext.getInstance("TLS");
-            context.init(
-                    null, ClientTls.createTrustManagers(config.caCertificate()).getTrustManagers(), null);
-            builder.sslContext(context);
-        }
-        return builder.build();
     }
 
     private Session createSession(HttpClient httpClient) {
