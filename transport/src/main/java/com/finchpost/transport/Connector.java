@@ -1,5 +1,7 @@
 package com.finchpost.transport;
 
+import static java.util.Objects.requireNonNullElse;
+
 import com.finchpost.transport.TransportException.Reason;
 import com.google.common.base.Throwables;
 import com.google.common.collect.HashMultiset;
@@ -137,6 +139,12 @@ final class Connector {
         return endpoint.secure() || address.isLoopbackAddress()
                 ? address.getHostAddress() + " is not a public address, and allow_private_addresses is false"
                 : "plain HTTP is allowed only on loopback, not to " + address.getHostAddress();
+    }
+
+    /** Netty's exception for an unreachable host has no message. */
+    static String describeCause(Throwable failure) {
+        Throwable cause = Throwables.getRootCause(failure);
+        return requireNonNullElse(cause.getMessage(), cause.getClass().getSimpleName());
     }
 
     /** Alternates between the address families, starting with that of the first address. */
@@ -310,8 +318,7 @@ final class Connector {
         private void failConnect(Throwable cause, boolean hasSocket) {
             fail(
                     hasSocket && proxy == null ? Reason.CONNECT_FAILED : Reason.LOCAL_FAILURE,
-                    "cannot connect" + (proxy == null ? "" : " to " + proxy) + ": "
-                            + Throwables.getRootCause(cause).getMessage());
+                    "cannot connect" + (proxy == null ? "" : " to " + proxy) + ": " + describeCause(cause));
         }
 
         private void fail(Reason reason, String detail) {

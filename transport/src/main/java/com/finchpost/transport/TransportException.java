@@ -35,6 +35,11 @@ public final class TransportException extends IOException {
         this.reason = reason;
     }
 
+    /** Returns whether {@code message}, which may have come from another node, is of a certificate without a trusted chain. */
+    public static boolean namesUntrustedChain(String message) {
+        return message.contains("SunCertPathBuilderException");
+    }
+
     public Reason getReason() {
         return reason;
     }

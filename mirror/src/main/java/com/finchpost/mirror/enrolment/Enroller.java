@@ -37,6 +37,8 @@ public final class Enroller {
     /** How soon a mirror declares its gateway key after the origin's upgrade. */
     private static final long RECHECK_INTERVAL_NANOS = TimeUnit.HOURS.toNanos(1);
 
+    private static final long REASON_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(20);
+
     /** The origin rejected the statement, so the directory is unchanged. */
     public static class RefusedException extends IOException {
         private static final long serialVersionUID = 1L;
@@ -71,8 +73,10 @@ public final class Enroller {
     private final Clock clock;
     private final Path file;
     private volatile @Nullable String lastFailure;
+    private volatile @Nullable String statusReason;
     private long keyEpoch = 1;
     private long usableBytes;
+    private long nextReasonNanos = System.nanoTime();
 
     public Enroller(MirrorConfig config, SigningKey key, HttpTransport transport, Clock clock) {
         this.config = config;
@@ -99,6 +103,14 @@ public final class Enroller {
     private DirectoryEntry sendStatement(
             MirrorStatement statement, List<String> originUrls, @Nullable String invitationSecret)
             throws IOException, InterruptedException {
+        HttpResponse response = postStatement(statement, originUrls, invitationSecret);
+        JsonFiles.writeFile(file, new EnrolmentFile(EnrolmentFile.FORMAT, statement, keyEpoch > 1 ? keyEpoch : null));
+        return decodeEntry(response);
+    }
+
+    private HttpResponse postStatement(
+            MirrorStatement statement, List<String> originUrls, @Nullable String invitationSecret)
+            throws IOException, InterruptedException {
         byte[] body = EnrolmentRequest.sign(
                         statement, config.decodeTrustRoot().policy().networkId(), key, invitationSecret)
                 .encode();
@@ -108,9 +120,7 @@ public final class Enroller {
                 HttpResponse response = transport.fetchResponse(HttpRequest.post(url + EnrolmentRequest.PATH, body)
                         .withHeader("content-type", "application/json"));
                 if (response.status() == 200) {
-                    JsonFiles.writeFile(
-                            file, new EnrolmentFile(EnrolmentFile.FORMAT, statement, keyEpoch > 1 ? keyEpoch : null));
-                    return DirectoryEntry.decode(Bytes.wrap(response.body()));
+                    return response;
                 }
                 if (response.status() != 429 && response.status() < 500) {
                     String reason = response.getBodyText().strip();
@@ -145,6 +155,7 @@ public final class Enroller {
                         && usableBytes == usableBytesSupplier.getAsLong()
                         && System.nanoTime() - checkedNanos < RECHECK_INTERVAL_NANOS) {
                     Thread.sleep(MIN_RETRY_DELAY_MILLIS);
+                    refreshStatusReason(peers);
                 }
             }
         } catch (InterruptedException e) {
@@ -157,6 +168,39 @@ public final class Enroller {
         return lastFailure;
     }
 
+    /** Returns why the origin does not list the mirror as online, if it has said so. Thread-safe. */
+    public @Nullable String getStatusReason() {
+        return statusReason;
+    }
+
+    /** Repeats the accepted statement, which changes nothing, because the directory does not publish the reason. */
+    private void refreshStatusReason(PeerTable peers) throws InterruptedException {
+        DirectoryEntry entry = peers.getOwnEntry();
+        if (entry == null || entry.status() == DirectoryEntry.Status.ONLINE) {
+            statusReason = null;
+        } else if (System.nanoTime() - nextReasonNanos >= 0) {
+            nextReasonNanos = System.nanoTime() + REASON_INTERVAL_NANOS;
+            EnrolmentFile accepted = readAcceptedStatement();
+            try {
+                HttpResponse response =
+                        accepted == null ? null : postStatement(accepted.statement(), listOriginUrls(peers), null);
+                statusReason = response == null || decodeEntry(response).status() == DirectoryEntry.Status.ONLINE
+                        ? null
+                        : response.getHeader(EnrolmentRequest.STATUS_REASON_HEADER);
+            } catch (IOException | IllegalArgumentException _) {
+                statusReason = null;
+            }
+        }
+    }
+
+    private static List<String> listOriginUrls(PeerTable peers) {
+        return peers.getOrigins().stream().map(DirectoryEntry::url).toList();
+    }
+
+    private static DirectoryEntry decodeEntry(HttpResponse response) {
+        return DirectoryEntry.decode(Bytes.wrap(response.body()));
+    }
+
     private boolean tryUpdateEntry(PeerTable peers) throws InterruptedException {
         try {
             EnrolmentFile accepted = readAcceptedStatement();
@@ -164,8 +208,7 @@ public final class Enroller {
                     || requireNonNullElse(accepted.keyEpoch(), 1L) < keyEpoch
                     || !accepted.statement()
                             .equals(createStatement(accepted.statement().sequence()))) {
-                submitStatement(
-                        peers.getOrigins().stream().map(DirectoryEntry::url).toList(), null);
+                submitStatement(listOriginUrls(peers), null);
             }
             lastFailure = null;
             return true;

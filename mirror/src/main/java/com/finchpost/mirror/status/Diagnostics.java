@@ -7,6 +7,7 @@ import com.finchpost.mirror.status.MirrorStatus.Problem;
 import com.finchpost.mirror.sync.SyncStatus;
 import com.finchpost.mirror.time.ShieldStatus;
 import com.finchpost.protocol.directory.DirectoryEntry;
+import com.finchpost.transport.TransportException;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
@@ -32,7 +33,9 @@ final class Diagnostics {
 
     static List<Problem> findProblems(
             MirrorStatus status,
+            @Nullable String certificateFailure,
             @Nullable String enrolmentFailure,
+            @Nullable String statusReason,
             @Nullable String forkAlert,
             @Nullable String diskFailure,
             boolean isOverloaded) {
@@ -56,10 +59,10 @@ final class Diagnostics {
                     diskFailure + ".",
                     "Free space on that disk, or check the quota, permissions and hardware. No restart is needed.");
         }
-        diagnostics.checkCertificate();
+        diagnostics.checkCertificate(certificateFailure);
         diagnostics.checkFreshness();
         if (status.storage().assigned()) {
-            diagnostics.checkDirectoryEntry();
+            diagnostics.checkDirectoryEntry(statusReason == null ? "" : " The origin reports: " + statusReason + ".");
         }
         if (enrolmentFailure != null) {
             diagnostics.addProblem(
@@ -72,7 +75,13 @@ final class Diagnostics {
         return diagnostics.problems;
     }
 
-    private void checkCertificate() {
+    private void checkCertificate(@Nullable String orderFailure) {
+        if (orderFailure != null) {
+            addProblem(
+                    "certificate_order",
+                    "The last certificate order failed: " + orderFailure + ".",
+                    "Check the challenge port's forwarding, the firewall and outbound HTTPS. The mirror retries by itself.");
+        }
         Long expiryMillis = status.certificateExpiryMillis();
         if (expiryMillis != null && expiryMillis - status.timeMillis() < CERTIFICATE_WARNING_MILLIS) {
             addProblem(
@@ -96,9 +105,13 @@ final class Diagnostics {
         } else if (sync.overdue() && (!status.fresh() || ageMillis > MAX_NORMAL_ROOT_AGE_MILLIS)) {
             addProblem(
                     "no_updates",
-                    "No peer or origin node supplies new versions"
-                            + (sync.originFailure() == null ? "." : " (" + sync.originFailure() + ")."),
-                    "Check DNS and outbound HTTPS. HTTP status 403 means that the mirror is not enrolled. Otherwise the origin is not signing.");
+                    "No peer or origin node supplies new versions.",
+                    "If the origin is down or not signing, wait: the mirror resumes by itself. If other mirrors are"
+                            + " current, check this machine's DNS and outbound HTTPS. HTTP status 403 means that the mirror is not enrolled."
+                            + (sync.originFailure() == null
+                                    ? ""
+                                    : " For the network's operator, the last request to the origin ended with: "
+                                            + sync.originFailure() + "."));
         } else if (signedAtMillis == null) {
             addProblem(
                     "starting",
@@ -119,7 +132,7 @@ final class Diagnostics {
         }
     }
 
-    private void checkDirectoryEntry() {
+    private void checkDirectoryEntry(String originReport) {
         DirectoryEntry entry = status.directoryEntry();
         if (entry == null || !entry.key().equals(status.key())) {
             addProblem(
@@ -132,14 +145,13 @@ final class Diagnostics {
             case OFFLINE ->
                 addProblem(
                         "offline",
-                        "No audit of " + entry.url() + " has passed lately, so clients try this mirror last.",
-                        problems.isEmpty()
-                                ? "If this lasts more than 2 minutes, check DNS, the firewall, port forwarding and the certificate of that URL."
-                                : "Solve the problems above first: audits fail without a valid certificate and a recent version.");
+                        "No audit of " + entry.url() + " has passed lately, so clients try this mirror last."
+                                + originReport,
+                        selectOfflineRemedy(originReport));
             case DELISTED ->
                 addProblem(
                         "delisted",
-                        "An audit or the network's operator has delisted " + entry.url() + ".",
+                        "An audit or the network's operator has delisted " + entry.url() + "." + originReport,
                         "Ask the network's operator, who can see the reason and list the mirror again.");
             case ONLINE -> {}
         }
@@ -159,6 +171,15 @@ final class Diagnostics {
                             + entry.shards().size() + " assigned shards.",
                     "Raise disk_quota_bytes and restart, or remove other files from the data directory.");
         }
+    }
+
+    private String selectOfflineRemedy(String originReport) {
+        if (TransportException.namesUntrustedChain(originReport)) {
+            return "Use a certificate of a public authority, and append its intermediate certificates to the PEM file.";
+        }
+        return problems.isEmpty()
+                ? "If this lasts more than 2 minutes, check DNS, the firewall, port forwarding and the certificate of that URL."
+                : "Solve the problems above first: audits fail without a valid certificate and a recent version.";
     }
 
     private void checkShield() {

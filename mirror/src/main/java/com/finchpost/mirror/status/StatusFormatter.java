@@ -107,6 +107,7 @@ public final class StatusFormatter {
                 <html lang=en>
                 <meta name=viewport content="width=device-width, initial-scale=1">
                 <meta http-equiv=refresh content=10>
+                <link rel=icon href="data:,">
                 <title>%1$s</title>
                 <style>
                 :root { color-scheme: light dark; font: 16px/1.5 system-ui, sans-serif }

@@ -136,7 +136,9 @@ public final class StatusService {
                 List.of());
         return status.withProblems(Diagnostics.findProblems(
                 status,
+                server.findCertificateFailure().orElse(null),
                 enroller.getLastFailure(),
+                enroller.getStatusReason(),
                 replica.getForkDetector().getAlert(),
                 ownership.getDiskFailure(),
                 server.isOverloaded()));
@@ -177,6 +179,6 @@ public final class StatusService {
                         200,
                         "text/html; charset=utf-8",
                         StatusFormatter.formatPage(buildStatus()).getBytes(UTF_8))
-                .withHeader("content-security-policy", "default-src 'none'; style-src 'unsafe-inline'");
+                .withHeader("content-security-policy", "default-src 'none'; style-src 'unsafe-inline'; img-src data:");
     }
 }

@@ -15,6 +15,36 @@ class DiagnosticsTest {
             SigningKey.generate("mirror").getVerifierKey().toString();
     private static final long NOW_MILLIS = 1_000_000;
 
+    private String originFailure;
+    private String certificateFailure;
+    private String statusReason;
+
+    @Test
+    void originOutageIsNamedBeforeLocalCausesAndSocketErrors() {
+        originFailure = "Connection refused";
+
+        assertThat(formatPage(true, createEntry(Status.ONLINE, List.of(0)), 90_000))
+                .containsSubsequence("origin is down", "DNS", originFailure)
+                .containsOnlyOnce(originFailure)
+                .containsOnlyOnce("DNS");
+    }
+
+    @Test
+    void failedCertificateOrderIsAProblem() {
+        certificateFailure = "too many orders";
+
+        assertThat(formatPage(true, createEntry(Status.ONLINE, List.of(0)), 2_000))
+                .contains("certificate order failed: too many orders");
+    }
+
+    @Test
+    void offlineMirrorShowsTheReasonOfTheOrigin() {
+        statusReason = "unreachable: SunCertPathBuilderException";
+
+        assertThat(formatPage(true, createEntry(Status.OFFLINE, List.of(0)), 2_000))
+                .contains(statusReason, "intermediate certificates");
+    }
+
     @Test
     void failedAuditsPointToTheFirewallOnlyWhileTheRootIsRecent() {
         DirectoryEntry entry = createEntry(Status.OFFLINE, List.of(0));
@@ -88,11 +118,11 @@ class DiagnosticsTest {
                 "mirror", "europe", "https://mirror.example", 40, status, KEY, "operator", 16, shards);
     }
 
-    private static String formatPage(boolean hasDirectory, DirectoryEntry entry, long rootAgeMillis) {
+    private String formatPage(boolean hasDirectory, DirectoryEntry entry, long rootAgeMillis) {
         return formatPage(hasDirectory, entry, rootAgeMillis, rootAgeMillis > 10_000, 60, false);
     }
 
-    private static String formatPage(
+    private String formatPage(
             boolean hasDirectory,
             DirectoryEntry entry,
             long rootAgeMillis,
@@ -115,10 +145,10 @@ class DiagnosticsTest {
                 entry != null && entry.isShield() ? new ShieldStatus(false, 0, null) : null,
                 new MirrorStatus.Storage(hasDirectory, shards, shards, 0, 0, 0, 100_000_000L),
                 new MirrorStatus.Traffic(0, 0, 0, 0, 0, null, capped),
-                new SyncStatus(7L, signedAtMillis, overdue, List.of(), List.of(), 0, null, null),
+                new SyncStatus(7L, signedAtMillis, overdue, List.of(), List.of(), 0, originFailure, null),
                 null,
                 List.of());
-        return StatusFormatter.formatPage(
-                status.withProblems(Diagnostics.findProblems(status, null, null, null, false)));
+        return StatusFormatter.formatPage(status.withProblems(
+                Diagnostics.findProblems(status, certificateFailure, null, statusReason, null, null, false)));
     }
 }

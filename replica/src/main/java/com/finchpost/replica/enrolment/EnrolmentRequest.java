@@ -22,6 +22,9 @@ public record EnrolmentRequest(String statement, @Nullable String invitationSecr
     public static final String PATH = "/v1/mirrors";
     public static final int MAX_BODY_BYTES = 2 * SignedNote.MAX_BYTES;
 
+    /** The response header with the reason for the status of the mirror's entry. Release 0.6.0 sends none. */
+    public static final String STATUS_REASON_HEADER = "finchpost-status-reason";
+
     private static final String TYPE_LINE = "finchpost mirror 1";
 
     public static EnrolmentRequest sign(
