@@ -1,11 +1,11 @@
 openapi: 3.1.0
 info:
   title: Finchpost node API
-  version: 0.6.0
+  version: 0.7.0
   license: {name: Apache-2.0, identifier: Apache-2.0}
   description: |
     Every route of origin nodes and mirrors. An operation's tags name the node types that serve it.
-    Mirrors are untrusted: read reviews through a client library, which verifies each answer (protocol.md).
+    Mirrors are untrusted: read reviews through a client library, which verifies each answer (formats/protocol.md).
     Every GET route also answers HEAD, and every route allows cross-origin requests. Later releases may add
     members to JSON responses. An unknown member in a request is an error.
 tags:
@@ -17,7 +17,7 @@ paths:
     get:
       operationId: queryRecords
       tags: [origin, mirror]
-      summary: An answer with its proof from the data tree (protocol.md)
+      summary: An answer with its proof from the data tree (formats/protocol.md)
       parameters:
         - {$ref: '#/components/parameters/Query'}
         - {$ref: '#/components/parameters/MinVersion'}
@@ -43,7 +43,7 @@ paths:
     get:
       operationId: queryDirectory
       tags: [origin, mirror]
-      summary: An answer with its proof from the directory tree (protocol.md)
+      summary: An answer with its proof from the directory tree (formats/protocol.md)
       parameters:
         - {$ref: '#/components/parameters/Query'}
         - {$ref: '#/components/parameters/MinVersion'}
@@ -105,7 +105,7 @@ paths:
     get:
       operationId: getConfirmedRoot
       tags: [mirror]
-      summary: The signed root of a shield whose key epoch the origin has confirmed; other mirrors refuse (shields.md)
+      summary: The signed root of a shield whose key epoch the origin has confirmed; other mirrors refuse (guides/shields.md)
       parameters:
         - {$ref: '#/components/parameters/Close'}
       responses:
@@ -116,7 +116,7 @@ paths:
     get:
       operationId: getNewestCheckpoint
       tags: [origin, mirror]
-      summary: The checkpoint of the newest log of roots (root-log.md)
+      summary: The checkpoint of the newest log of roots (guides/root-log.md)
       responses:
         '200': {$ref: '#/components/responses/Text'}
         4XX: {$ref: '#/components/responses/Refused'}
@@ -148,7 +148,7 @@ paths:
     get:
       operationId: getLogProof
       tags: [origin, mirror]
-      summary: The entries of up to 64 versions, with their proof (protocol.md)
+      summary: The entries of up to 64 versions, with their proof (formats/protocol.md)
       parameters:
         - {name: q, in: query, required: true, description: A log query, schema: {$ref: '#/components/schemas/Base64Url'}}
       responses:
@@ -185,7 +185,7 @@ paths:
     get:
       operationId: getDelegation
       tags: [origin]
-      summary: A shield's delegation, and the time proof of its nonce (shields.md)
+      summary: A shield's delegation, and the time proof of its nonce (formats/nodes.md)
       security: [{}, mirrorCredential: []]
       parameters:
         - {name: nonce, in: query, required: true, description: 32 random bytes, schema: {$ref: '#/components/schemas/Base64Url'}}
@@ -197,10 +197,10 @@ paths:
     post:
       operationId: writeTransactions
       tags: [origin]
-      summary: Apply transactions in order, each atomically and at most once (origin.md)
+      summary: Apply transactions in order, each atomically and at most once (formats/write-api.md)
       security: [token: [moderator]]
       parameters:
-        - {name: Finchpost-Guards, in: header, description: "Any of takedowns and empty_companies, separated by commas; empty for none (origin.md)", schema: {type: string, default: takedowns}}
+        - {name: Finchpost-Guards, in: header, description: "Any of takedowns and empty_companies, separated by commas; empty for none (formats/write-api.md)", schema: {type: string, default: takedowns}}
       requestBody:
         required: true
         content: {application/json: {schema: {$ref: '#/components/schemas/WriteRequest'}}}
@@ -221,6 +221,7 @@ paths:
       responses:
         '200':
           description: The mirror's entry
+          headers: {finchpost-status-reason: {description: The reason for the entry's status, schema: {type: string}}}
           content: {application/json: {schema: {$ref: '#/components/schemas/DirectoryEntry'}}}
         4XX: {$ref: '#/components/responses/Refused'}
         5XX: {$ref: '#/components/responses/Unavailable'}
@@ -233,6 +234,7 @@ paths:
       parameters:
         - {name: version, in: query, description: Status 410 if a restore has lost this version, schema: {$ref: '#/components/schemas/Count'}}
         - {name: regions, in: query, description: Adds the member regions, schema: {const: true}}
+        - {name: slow_start, in: query, description: Adds the member slow_start to each enrolment whose weight is still growing, schema: {const: true}}
       responses:
         '200':
           description: Except for an operator, credentials and invitations are empty
@@ -407,7 +409,7 @@ paths:
     get:
       operationId: getAuditPage
       tags: [origin]
-      summary: Applied transactions, oldest first (moderator.md)
+      summary: Applied transactions, oldest first (guides/moderator.md)
       security: [token: [moderator]]
       parameters:
         - {name: timestamp_millis, in: query, schema: {type: integer, default: 0}}
@@ -423,7 +425,7 @@ paths:
     post:
       operationId: requestPurge
       tags: [origin]
-      summary: Make every node erase removed records from its disk now (operator.md)
+      summary: Make every node erase removed records from its disk now (guides/operator.md)
       security: [token: [operator]]
       requestBody:
         content: {application/json: {schema: {type: object}}}
@@ -439,7 +441,7 @@ paths:
     get:
       operationId: getShardStatus
       tags: [origin]
-      summary: The shards' number and size, and what a split waits for (operator.md)
+      summary: The shards' number and size, and what a split waits for (guides/operator.md)
       security: [token: [viewer]]
       responses:
         '200':
@@ -534,7 +536,7 @@ paths:
     post:
       operationId: overrideGate
       tags: [origin]
-      summary: Let this node vote without its absent peers, which can lose writes (consensus.md)
+      summary: Let this node vote without its absent peers, which can lose writes (design/consensus.md)
       security: [token: [operator]]
       parameters:
         - name: Finchpost-Secret-Proof
@@ -588,7 +590,7 @@ paths:
     post:
       operationId: reportArchiveProgress
       tags: [origin]
-      summary: Report what the archive holds, and learn this node's latest version (archive.md)
+      summary: Report what the archive holds, and learn this node's latest version (guides/archive.md)
       security: [token: [archiver]]
       parameters:
         - {name: Finchpost-Archive-Id, in: header, description: The archive that the report describes. The node counts what all archives of the credential have, schema: {type: string}}
@@ -620,11 +622,11 @@ paths:
     get:
       operationId: getSection
       tags: [origin, mirror]
-      summary: One bucket's proof, for a mirror that forwards a lookup (repair.md)
+      summary: One bucket's proof, for a mirror that forwards a lookup (formats/nodes.md)
       parameters:
         - {$ref: '#/components/parameters/Query'}
         - {name: bucket_hash, in: query, required: true, description: The hash of the bucket in a recent version, schema: {$ref: '#/components/schemas/Base64Url'}}
-        - {name: base, in: query, description: 'Fingerprints of an outdated section, which allow a difference as the response (mirror.md)', schema: {$ref: '#/components/schemas/Base64Url'}}
+        - {name: base, in: query, description: 'Fingerprints of an outdated section, which allow a difference as the response (formats/nodes.md)', schema: {$ref: '#/components/schemas/Base64Url'}}
       responses:
         '200': {$ref: '#/components/responses/Binary'}
         4XX: {$ref: '#/components/responses/Refused'}
@@ -642,7 +644,7 @@ paths:
     post:
       operationId: getSectionBatch
       tags: [mirror]
-      summary: Differences of up to 32 sections, for a mirror that refreshes ahead (mirror.md)
+      summary: Differences of up to 32 sections, for a mirror that refreshes ahead (formats/nodes.md)
       requestBody: {required: true, description: At most 64 KiB, content: {application/octet-stream: {}}}
       responses:
         '200': {$ref: '#/components/responses/Binary'}
@@ -665,7 +667,7 @@ paths:
     post:
       operationId: relayPrivateLookup
       tags: [mirror]
-      summary: Passes an encrypted lookup to a gateway (private-lookups.md). Content-Type is optional, which spares browsers a preflight
+      summary: Passes an encrypted lookup to a gateway (design/private-lookups.md). Content-Type is optional, which spares browsers a preflight
       parameters:
         - {name: gateway, in: path, required: true, description: The id of an online mirror of another operator, schema: {type: string}}
       requestBody: {required: true, content: {message/ohttp-req: {}}}
@@ -697,7 +699,7 @@ paths:
     get:
       operationId: getForkEvidence
       tags: [origin, mirror]
-      summary: Two signed roots or manifests that prove a forked history (monitoring.md)
+      summary: Two signed roots or manifests that prove a forked history (guides/monitoring.md)
       responses:
         '200':
           description: The notes have different headers for one version, or are consecutive manifests whose hashes do not chain
@@ -720,7 +722,7 @@ paths:
     get:
       operationId: getManifest
       tags: [mirror]
-      summary: The newest manifest that the mirror has applied (sync.md)
+      summary: The newest manifest that the mirror has applied (formats/nodes.md)
       parameters:
         - {name: max_version, in: query, description: The highest version to return. Status 404 if the mirror retains only later ones, schema: {$ref: '#/components/schemas/Count'}}
       responses:
@@ -731,7 +733,7 @@ paths:
     get:
       operationId: getManifestChain
       tags: [mirror]
-      summary: The manifests that lead to the latest change of key epoch (sync.md)
+      summary: The manifests that lead to the latest change of key epoch (formats/nodes.md)
       responses:
         '200': {$ref: '#/components/responses/Binary'}
         4XX: {$ref: '#/components/responses/Refused'}
@@ -740,7 +742,7 @@ paths:
     get:
       operationId: getAnnouncement
       tags: [origin, mirror]
-      summary: The versions that the node offers; with parameters, a long poll of up to 5 s (sync.md)
+      summary: The versions that the node offers; with parameters, a long poll of up to 5 s (formats/nodes.md)
       security: [{}, mirrorCredential: []]
       parameters:
         - {name: from, in: query, description: The versions that end the poll, schema: {$ref: '#/components/schemas/TopicVersions'}}
@@ -754,7 +756,7 @@ paths:
     get:
       operationId: getPayloads
       tags: [origin, mirror]
-      summary: A batch of manifests, summaries and deltas (sync.md)
+      summary: A batch of manifests, summaries and deltas (formats/nodes.md)
       security: [{}, mirrorCredential: []]
       parameters:
         - {name: from, in: query, required: true, description: The first version of each topic, schema: {$ref: '#/components/schemas/TopicVersions'}}
@@ -767,7 +769,7 @@ paths:
     post:
       operationId: compareTopTree
       tags: [origin, mirror]
-      summary: The top-tree nodes that differ from the fingerprints sent (repair.md)
+      summary: The top-tree nodes that differ from the fingerprints sent (formats/nodes.md)
       requestBody: {$ref: '#/components/requestBodies/Repair'}
       responses:
         '200': {$ref: '#/components/responses/Binary'}
@@ -777,7 +779,7 @@ paths:
     post:
       operationId: listMissingBuckets
       tags: [origin, mirror]
-      summary: Which buckets of a range the node lacks (repair.md)
+      summary: Which buckets of a range the node lacks (formats/nodes.md)
       requestBody: {$ref: '#/components/requestBodies/Repair'}
       responses:
         '200': {$ref: '#/components/responses/Binary'}
@@ -787,7 +789,7 @@ paths:
     post:
       operationId: listSplitKeys
       tags: [origin, mirror]
-      summary: Keys that divide a key range of a large bucket equally (repair.md)
+      summary: Keys that divide a key range of a large bucket equally (formats/nodes.md)
       requestBody: {$ref: '#/components/requestBodies/Repair'}
       responses:
         '200': {$ref: '#/components/responses/Binary'}
@@ -797,7 +799,7 @@ paths:
     post:
       operationId: matchRanges
       tags: [origin, mirror]
-      summary: Which of the fingerprinted key ranges match (repair.md)
+      summary: Which of the fingerprinted key ranges match (formats/nodes.md)
       requestBody: {$ref: '#/components/requestBodies/Repair'}
       responses:
         '200': {$ref: '#/components/responses/Binary'}
@@ -807,7 +809,7 @@ paths:
     post:
       operationId: getRangeRecords
       tags: [origin, mirror]
-      summary: The records of key ranges, with proofs (repair.md)
+      summary: The records of key ranges, with proofs (formats/nodes.md)
       requestBody: {$ref: '#/components/requestBodies/Repair'}
       responses:
         '200': {$ref: '#/components/responses/Binary'}
@@ -817,7 +819,7 @@ paths:
     post:
       operationId: getDirectoryRecords
       tags: [origin, mirror]
-      summary: The directory's records, with proofs (repair.md)
+      summary: The directory's records, with proofs (formats/nodes.md)
       requestBody: {$ref: '#/components/requestBodies/Repair'}
       responses:
         '200': {$ref: '#/components/responses/Binary'}
@@ -865,7 +867,7 @@ paths:
     get:
       operationId: getMetrics
       tags: [origin, mirror]
-      summary: Prometheus metrics (monitoring.md)
+      summary: Prometheus metrics (guides/monitoring.md)
       responses:
         '200': {$ref: '#/components/responses/Text'}
         4XX: {$ref: '#/components/responses/Refused'}
@@ -880,20 +882,20 @@ components:
       type: apiKey
       in: header
       name: finchpost-mirror
-      description: A mirror's id and signature (sync.md).
+      description: A mirror's id and signature (formats/nodes.md).
   parameters:
     Query: {name: q, in: query, required: true, description: An encoded query, schema: {$ref: '#/components/schemas/Base64Url'}}
     MinVersion: {name: min_version, in: query, description: The client's version floor, schema: {$ref: '#/components/schemas/Count'}}
     FloorRoot: {name: root, in: query, description: The floor's signed root, schema: {$ref: '#/components/schemas/Base64Url'}}
     Nonce: {name: nonce, in: query, description: 32 random bytes. The header Time-Proof may have their proof, schema: {$ref: '#/components/schemas/Base64Url'}}
     Delegated: {name: delegated, in: query, description: 1 accepts a shield's time proof as well as the origin's, schema: {$ref: '#/components/schemas/Count'}}
-    Close: {name: close, in: query, description: "1, as the last parameter, closes a connection that has carried no lookup (serving.md)", schema: {$ref: '#/components/schemas/Count'}}
+    Close: {name: close, in: query, description: "1, as the last parameter, closes a connection that has carried no lookup (formats/protocol.md)", schema: {$ref: '#/components/schemas/Count'}}
     IdempotencyKey: {name: Idempotency-Key, in: header, description: A random text. A request that repeats it with the same body changes nothing and gets the first outcome, schema: {type: string}}
   requestBodies:
     QueryString: {required: true, description: The query string of the GET form, content: {text/plain: {}}}
     Repair: {required: true, description: At most 256 KiB, content: {application/octet-stream: {}}}
   responses:
-    Binary: {description: The encoding that protocol.md or the named page defines, content: {application/octet-stream: {}}}
+    Binary: {description: The encoding that formats/protocol.md or the named page defines, content: {application/octet-stream: {}}}
     Text: {description: UTF-8 text, content: {text/plain: {}}}
     Behind: {description: The node is behind min_version. The body is its signed root., content: {text/plain: {}}}
     Refused:
@@ -915,7 +917,7 @@ components:
     Timestamp: {type: integer, format: int64, description: Milliseconds since 1970}
     Base64Url: {type: string, pattern: '^[A-Za-z0-9_-]*$'}
     Label: {type: string, pattern: '^[a-z0-9][a-z0-9-]{0,62}$'}
-    SignedNote: {type: string, description: A signed note (protocol.md)}
+    SignedNote: {type: string, description: A signed note (formats/protocol.md)}
     TopicVersions: {type: string, pattern: '^(\d+:\d+(,\d+:\d+)*)?$', description: 'TOPIC:VERSION pairs'}
     ShardIndexes: {type: array, items: {type: integer, minimum: 0}}
     Export:
@@ -1031,7 +1033,7 @@ components:
       type: object
       required: [statement]
       properties:
-        statement: {type: string, description: A note signed with the mirror's key (origin.md)}
+        statement: {type: string, description: A note signed with the mirror's key (design/origin.md)}
         invitation_secret: {type: string}
     DirectoryEntry:
       type: object
@@ -1113,6 +1115,12 @@ components:
         sequence: {type: integer, format: int64}
         invitation_id: {type: string}
         contact: {type: string, maxLength: 200}
+        slow_start:
+          type: object
+          required: [target_weight, since_millis]
+          properties:
+            target_weight: {type: integer}
+            since_millis: {$ref: '#/components/schemas/Timestamp'}
     Credential:
       type: object
       required: [name, role, token_hash]
@@ -1353,7 +1361,7 @@ components:
         announced_version: {type: integer, format: int64}
         received_bytes: {type: integer, format: int64}
     MirrorProblem:
-      description: volunteer.md lists the codes.
+      description: guides/volunteer.md lists the codes.
       type: object
       required: [code, cause, remedy]
       properties:

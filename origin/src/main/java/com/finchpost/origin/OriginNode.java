@@ -25,6 +25,7 @@ import com.finchpost.origin.directory.EnrolmentEndpoint;
 import com.finchpost.origin.directory.MirrorAuditor;
 import com.finchpost.origin.directory.ShardRebalancer;
 import com.finchpost.origin.directory.ShardSplitter;
+import com.finchpost.origin.directory.WeightScheduler;
 import com.finchpost.origin.feed.OriginFeed;
 import com.finchpost.origin.rootlog.CheckpointPublisher;
 import com.finchpost.origin.state.SealedVersion;
@@ -233,6 +234,7 @@ public final class OriginNode implements AutoCloseable {
                     auditInterval,
                     server.getMetrics());
             tasks.startTask("auditor", auditInterval.dividedBy(AUDIT_ROUNDS_PER_INTERVAL), auditor::runRound);
+            tasks.startTask("weights", auditInterval, new WeightScheduler(state, time, auditInterval)::raiseWeights);
             tasks.startTask("rebalancer", auditInterval, new ShardRebalancer(state, time)::rebalanceShards);
         }
     }

@@ -3,6 +3,7 @@ package com.finchpost.origin;
 import static com.finchpost.origin.OriginCluster.TIMEOUT;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 
@@ -11,6 +12,8 @@ import com.finchpost.origin.config.OriginSettings;
 import com.finchpost.origin.control.KeyEpoch;
 import com.finchpost.origin.control.MirrorRecord;
 import com.finchpost.origin.control.OperatorCommand;
+import com.finchpost.origin.log.LogFormat;
+import com.finchpost.origin.setup.NodeReplacement;
 import com.finchpost.protocol.VerificationException;
 import com.finchpost.protocol.codec.Json;
 import com.finchpost.protocol.directory.DirectoryEntry;
@@ -33,6 +36,7 @@ import com.finchpost.server.NodeRuntime;
 import com.finchpost.server.Response;
 import com.finchpost.server.ServerConfig;
 import com.finchpost.server.TrafficClass;
+import com.finchpost.transport.HttpRequest;
 import com.finchpost.transport.HttpResponse;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelOutboundHandlerAdapter;
@@ -604,6 +608,70 @@ class DirectoryTest {
                     .untilAsserted(() -> assertThat(readDirectory(cluster))
                             .extracting(DirectoryEntry::region)
                             .containsExactly("asia"));
+        }
+    }
+
+    @Test
+    void leaderRaisesTheWeightOfAnOnlineMirror() throws Exception {
+        try (OriginCluster cluster = OriginCluster.start(
+                        directory, OriginCluster.createSpec(1, new OriginSettings(50, 100, 60, null), true));
+                HttpServer mirror = startMirror(cluster)) {
+            assertThat(enrolMirror(cluster, mirror).getBodyText()).contains("\"weight\":10,");
+
+            await().atMost(TIMEOUT)
+                    .untilAsserted(() ->
+                            assertThat(readDirectory(cluster)).singleElement().matches(entry -> entry.weight() > 10));
+        }
+    }
+
+    @Test
+    void overviewHasTheSlowStartOnlyOnRequest() throws Exception {
+        try (OriginCluster cluster = OriginCluster.start(directory, 1);
+                HttpServer mirror = startMirror(cluster)) {
+            assertThat(enrolMirror(cluster, mirror).status()).isEqualTo(200);
+
+            assertThat(cluster.admin.fetchOverview().mirrors().getFirst().getSlowStart())
+                    .isNotNull();
+            // The request of the commands of release 0.6.0, which reject an unknown member.
+            HttpRequest request = HttpRequest.get(cluster.nodes.get(NODE).getUrl() + "/v1/admin/overview?regions=true")
+                    .withHeader("authorization", "Bearer " + cluster.adminConfig.token());
+            assertThat(cluster.transport.fetchResponse(request).getBodyText())
+                    .contains("disk_quota_bytes")
+                    .doesNotContain("slow_start");
+        }
+    }
+
+    @Test
+    void earlierLogFormatHasNoSlowStart() throws Exception {
+        try (OriginCluster cluster = OriginCluster.start(directory, 3);
+                HttpServer mirror = startMirror(cluster)) {
+            cluster.restartMajorityInLogFormat(LogFormat.SLOW_START - 1);
+
+            assertThat(enrolMirror(cluster, mirror).getBodyText()).contains("\"weight\":40,");
+        }
+    }
+
+    @Test
+    void newOriginNodeCannotShareTheIdOrUrlOfAMirror() throws Exception {
+        try (OriginCluster cluster = OriginCluster.start(directory, 1);
+                HttpServer mirror = startMirror(cluster)) {
+            assertThat(enrolMirror(cluster, mirror).status()).isEqualTo(200);
+            var overview = cluster.admin.fetchOverview();
+            NodeSpec free = OriginCluster.createNodeSpec("origin-1");
+
+            for (NodeSpec node : List.of(
+                    OriginCluster.createNodeSpec("mirror"),
+                    new NodeSpec(
+                            free.id(),
+                            free.region(),
+                            mirror.getLocalUrl(),
+                            free.server(),
+                            free.peerAddress(),
+                            null,
+                            null))) {
+                assertThatThrownBy(() -> NodeReplacement.planReplacement(overview, NODE, node))
+                        .hasMessageContaining("mirror 'mirror' has the new node's id or url");
+            }
         }
     }
 

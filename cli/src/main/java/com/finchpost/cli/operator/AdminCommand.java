@@ -12,6 +12,7 @@ import com.finchpost.origin.admin.AdminClient;
 import com.finchpost.origin.control.Credential;
 import com.finchpost.origin.control.MirrorRecord;
 import com.finchpost.origin.control.OperatorCommand;
+import com.finchpost.origin.control.SlowStart;
 import com.finchpost.protocol.codec.Json;
 import com.finchpost.protocol.config.ClientConfig;
 import com.finchpost.protocol.directory.DirectoryEntry;
@@ -113,12 +114,19 @@ public final class AdminCommand extends PrintingCommand {
                     entry.region(),
                     entry.operator(),
                     entry.url(),
-                    entry.isShield() ? "shield" : entry.weight(),
+                    formatWeight(mirror),
                     entry.shards().size() + "/" + entry.shardCount(),
                     entry.status(),
                     mirror.statusReason());
         }
         table.printTo(getOutput());
+    }
+
+    private static String formatWeight(MirrorRecord mirror) {
+        SlowStart slowStart = mirror.getSlowStart();
+        return mirror.entry().isShield()
+                ? "shield"
+                : mirror.entry().weight() + (slowStart == null ? "" : "/" + slowStart.targetWeight());
     }
 
     @Command(

@@ -35,6 +35,9 @@ public final class AdminApi {
     /** Asks for {@link Overview#regions} and {@link Overview#witnesses}, which the commands of release 0.6.0 reject. */
     static final String REGIONS_PARAMETER = "regions";
 
+    /** Asks for each mirror's {@code slow_start}, which the commands that introduced {@link #REGIONS_PARAMETER} reject. */
+    static final String SLOW_START_PARAMETER = "slow_start";
+
     static final String EXPECTED_IDS_PARAMETER = "expected_ids";
     static final String SECRET_PROOF_HEADER = "finchpost-secret-proof";
     static final int BACKUP_CHUNK_BYTES = 4 << 20;

@@ -71,7 +71,10 @@ public final class AdminClient implements AutoCloseable {
     }
 
     public AdminApi.Overview fetchOverview() throws IOException, InterruptedException {
-        return fetchJson(AdminApi.OVERVIEW_PATH + "?" + AdminApi.REGIONS_PARAMETER + "=true", AdminApi.Overview.class);
+        return fetchJson(
+                AdminApi.OVERVIEW_PATH + "?" + AdminApi.REGIONS_PARAMETER + "=true&" + AdminApi.SLOW_START_PARAMETER
+                        + "=true",
+                AdminApi.Overview.class);
     }
 
     /** Is refused if a restore has lost {@code version}. */

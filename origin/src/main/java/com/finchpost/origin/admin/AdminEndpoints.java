@@ -66,6 +66,7 @@ public final class AdminEndpoints {
         });
         ControlState control = state.requireControl();
         boolean isCurrentRelease = request.getParameter(AdminApi.REGIONS_PARAMETER) != null;
+        boolean includesSlowStart = request.getParameter(AdminApi.SLOW_START_PARAMETER) != null;
         return JsonBodies.createResponse(new AdminApi.Overview(
                 control.keyEpochs().stream().map(KeyEpoch::trustRoot).toList(),
                 config.caCertificate(),
@@ -74,7 +75,9 @@ public final class AdminEndpoints {
                 control.origins().values().stream()
                         .map(DirectoryEntry::toAddress)
                         .toList(),
-                List.copyOf(control.mirrors().values()),
+                control.mirrors().values().stream()
+                        .map(mirror -> includesSlowStart ? mirror : mirror.toLegacyRecord())
+                        .toList(),
                 isOperator ? List.copyOf(control.credentials().values()) : List.of(),
                 isOperator ? List.copyOf(control.invitations().values()) : List.of(),
                 isCurrentRelease ? control.regions() : null,

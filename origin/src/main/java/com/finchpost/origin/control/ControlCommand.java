@@ -5,6 +5,7 @@ import com.fasterxml.jackson.annotation.JsonTypeName;
 import com.finchpost.protocol.directory.DirectoryEntry;
 import com.finchpost.protocol.directory.NodeAddress;
 import com.finchpost.protocol.trust.TrustRoot;
+import com.google.common.collect.Maps;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -23,6 +24,7 @@ public sealed interface ControlCommand
                 ControlCommand.RotateKey,
                 ControlCommand.SetOrigins,
                 ControlCommand.RecordAudits,
+                ControlCommand.RaiseWeights,
                 ControlCommand.AssignShards {
     /** Returns the new state, or throws {@link IllegalArgumentException} with the reason for refusing the command. */
     ControlState applyTo(ControlState state);
@@ -65,6 +67,21 @@ public sealed interface ControlCommand
                 }
             }
             return state.withMirrors(mirrors);
+        }
+    }
+
+    /** Raises weights in {@link SlowStart}, at most to their targets. It needs log format 6. */
+    @JsonTypeName("raise_weights")
+    record RaiseWeights(Map<String, Integer> weightsByKey, long nowMillis) implements ControlCommand {
+        @Override
+        public ControlState applyTo(ControlState state) {
+            return state.withMirrors(Maps.transformValues(state.mirrors(), mirror -> {
+                SlowStart slowStart = mirror.getSlowStart();
+                int weight = weightsByKey.getOrDefault(mirror.entry().key(), 0);
+                return slowStart == null || weight <= mirror.entry().weight()
+                        ? mirror
+                        : mirror.withWeightLimit(weight, new SlowStart(slowStart.targetWeight(), nowMillis));
+            }));
         }
     }
 

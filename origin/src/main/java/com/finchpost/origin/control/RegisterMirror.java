@@ -9,17 +9,33 @@ import com.finchpost.replica.enrolment.MirrorStatement;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Enrols or updates a mirror. The proposer has verified the statement's signature and URL, and chosen the shards. */
+/**
+ * Enrols or updates a mirror. The proposer has verified the statement's signature and URL, and chosen the shards.
+ *
+ * @param initialWeight a statement raises the weight at most to this; null before log format 6, which has no {@link
+ *     SlowStart}
+ */
 @JsonTypeName("register_mirror")
 public record RegisterMirror(
         MirrorStatement statement,
         @Nullable String invitationHash,
         int shardCount,
         List<Integer> shards,
-        long nowMillis)
+        long nowMillis,
+        @Nullable Integer initialWeight)
         implements ControlCommand {
     /** The uplink is self-declared, so this bounds the share of clients that one mirror can attract. */
     static final int MAX_WEIGHT = 1_000;
+
+    /** Creates a command that release 0.6.0 accepts. */
+    public RegisterMirror(
+            MirrorStatement statement,
+            @Nullable String invitationHash,
+            int shardCount,
+            List<Integer> shards,
+            long nowMillis) {
+        this(statement, invitationHash, shardCount, shards, nowMillis, null);
+    }
 
     @Override
     public ControlState applyTo(ControlState state) {
@@ -36,7 +52,8 @@ public record RegisterMirror(
                 createEnrolment(invitation.getId()),
                 nowMillis,
                 "not audited yet");
-        return state.withInvitation(invitation.getId(), invitation.consumeOne()).withMirror(statement.id(), mirror);
+        return state.withInvitation(invitation.getId(), invitation.consumeOne())
+                .withMirror(statement.id(), limitWeight(mirror, 0, null));
     }
 
     private ControlState updateMirror(ControlState state, MirrorRecord existing) {
@@ -65,7 +82,17 @@ public record RegisterMirror(
             // Otherwise a mirror could direct its clients at a third party.
             updated = updated.withStatus(DirectoryEntry.Status.OFFLINE, nowMillis, "the new URL is not audited yet");
         }
-        return state.withMirror(statement.id(), updated);
+        return state.withMirror(statement.id(), limitWeight(updated, entry.weight(), enrolment.slowStart()));
+    }
+
+    /** A mirror keeps the weight that it has, unless it declares less. Whatever it declares above that, it gains slowly. */
+    private MirrorRecord limitWeight(MirrorRecord declared, int previousWeight, @Nullable SlowStart previous) {
+        return initialWeight == null
+                ? declared
+                : declared.withWeightLimit(
+                        Math.max(initialWeight, previousWeight),
+                        new SlowStart(
+                                declared.entry().weight(), previous == null ? nowMillis : previous.sinceMillis()));
     }
 
     private void checkUnique(ControlState state) {

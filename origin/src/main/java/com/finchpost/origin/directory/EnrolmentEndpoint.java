@@ -113,10 +113,10 @@ public final class EnrolmentEndpoint {
                     409, "'" + statement.id() + "' is enrolled as a mirror; revoke it before it joins as a shield");
         }
         int shardCount = state.requireLayout(control).shardCount();
-        MirrorRecord unplanned = simulateCommand(
-                control, new RegisterMirror(statement, invitationHash, shardCount, List.of(), nowMillis));
+        MirrorRecord unplanned =
+                simulateCommand(control, createCommand(statement, invitationHash, shardCount, List.of(), nowMillis));
         if (unplanned.equals(existing)) {
-            return JsonBodies.createResponse(unplanned.entry());
+            return createResponse(unplanned);
         }
         if (existing == null || !existing.entry().url().equals(statement.url())) {
             checkNoAlias(control, statement);
@@ -127,8 +127,23 @@ public final class EnrolmentEndpoint {
         if (!allowPrivateAddresses) {
             checkUrl(() -> publicAddressChecker.checkUrl(operator, statement.url()));
         }
-        return JsonBodies.createResponse(
-                registerMirror(statement, invitationHash, operator).entry());
+        return createResponse(registerMirror(statement, invitationHash, operator));
+    }
+
+    private static Response createResponse(MirrorRecord mirror) {
+        return JsonBodies.createResponse(mirror.entry())
+                .withHeader(EnrolmentRequest.STATUS_REASON_HEADER, mirror.statusReason());
+    }
+
+    private RegisterMirror createCommand(
+            MirrorStatement statement,
+            @Nullable String invitationHash,
+            int shardCount,
+            List<Integer> shards,
+            long nowMillis) {
+        Integer initialWeight =
+                state.machine().getLogFormat() < LogFormat.SLOW_START ? null : WeightScheduler.INITIAL_WEIGHT;
+        return new RegisterMirror(statement, invitationHash, shardCount, shards, nowMillis, initialWeight);
     }
 
     private MirrorRecord registerMirror(MirrorStatement statement, @Nullable String invitationHash, String operator)
@@ -148,7 +163,7 @@ public final class EnrolmentEndpoint {
             // within its limits on last shards.
             shards = existing.entry().shards();
         }
-        RegisterMirror command = new RegisterMirror(statement, invitationHash, budget.shardCount(), shards, nowMillis);
+        RegisterMirror command = createCommand(statement, invitationHash, budget.shardCount(), shards, nowMillis);
         MirrorRecord result = simulateCommand(control, command);
         if (result.entry().isShield() && existing == null && shards.size() < budget.shardCount()) {
             throw new HttpException(

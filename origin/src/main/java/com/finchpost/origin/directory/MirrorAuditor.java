@@ -311,12 +311,18 @@ public final class MirrorAuditor {
                 }
             } else if (result.status() != mirror.entry().status()
                     || AuditRetry.parseReason(mirror.statusReason()).isPresent()
-                    // This replaces "not audited yet" with the reason why a new mirror fails.
-                    || schedule.failureCount == FAILURES_UNTIL_OFFLINE) {
+                    || isReasonOutdated(mirror, result)) {
                 changes.add(result);
             }
         }
         return changes;
+    }
+
+    /** An offline mirror's reason is its current cause. An online mirror's changes only with its IP versions. */
+    private static boolean isReasonOutdated(MirrorRecord mirror, AuditResult result) {
+        return result.status() == DirectoryEntry.Status.ONLINE
+                ? mirror.isIpv6Only() != result.reason().endsWith(MirrorRecord.IPV6_ONLY_REASON_SUFFIX)
+                : !mirror.statusReason().equals(result.reason());
     }
 
     /** Returns the first page of a random existing company, in any shard, so that forwarding is audited too. */

@@ -75,6 +75,18 @@ final class MirrorProbe {
     /** Throws {@link TransportException} for a failure of this node, which says nothing about {@code mirror}. */
     AuditResult auditMirror(DirectoryEntry mirror, Query query, ControlState control, long nowMillis)
             throws InterruptedException, TransportException {
+        AuditResult result = probeMirror(mirror, query, control, nowMillis);
+        return resolver.isIpv6Only(mirror.url())
+                ? new AuditResult(
+                        mirror.id(),
+                        mirror.url(),
+                        result.status(),
+                        result.reason() + MirrorRecord.IPV6_ONLY_REASON_SUFFIX)
+                : result;
+    }
+
+    private AuditResult probeMirror(DirectoryEntry mirror, Query query, ControlState control, long nowMillis)
+            throws InterruptedException, TransportException {
         String url = mirror.url() + ReadPaths.LOOKUP + "?q=" + BinaryParameters.encode(query.encode());
         HttpResponse response;
         NodeIdentity identity = null;

@@ -3,8 +3,11 @@ package com.finchpost.origin.directory;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.google.common.base.Suppliers;
+import java.net.Inet6Address;
+import java.net.InetAddress;
 import java.net.URI;
 import java.time.Duration;
+import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -18,7 +21,7 @@ final class ResolverCheck {
 
     private static final Duration QUERY_TIMEOUT = Duration.ofSeconds(5);
 
-    private final Function<String, CompletableFuture<?>> hostResolver;
+    private final Function<String, CompletableFuture<List<InetAddress>>> hostResolver;
     private final Predicate<String> usesProxy;
     private final Predicate<String> hasDefiniteAnswer;
     private final Supplier<CompletableFuture<Boolean>> recentResult;
@@ -30,7 +33,7 @@ final class ResolverCheck {
      * @param minInterval the least time between two queries for a random name
      */
     ResolverCheck(
-            Function<String, CompletableFuture<?>> hostResolver,
+            Function<String, CompletableFuture<List<InetAddress>>> hostResolver,
             Predicate<String> usesProxy,
             Predicate<String> hasDefiniteAnswer,
             Duration minInterval) {
@@ -56,6 +59,16 @@ final class ResolverCheck {
         }
         // The resolver of a private network may answer for its own zones only.
         return !lookup.isDone() || !startQuery(host).join();
+    }
+
+    /** Returns whether the host of {@code url} has addresses, but none of IPv4. Blocks. */
+    boolean isIpv6Only(String url) {
+        return hostResolver
+                .apply(URI.create(url).getHost())
+                .handle((addresses, failure) ->
+                        failure == null && addresses.stream().allMatch(Inet6Address.class::isInstance))
+                .completeOnTimeout(false, CACHED_LOOKUP_TIMEOUT.toMillis(), MILLISECONDS)
+                .join();
     }
 
     private CompletableFuture<Boolean> startQuery(String host) {

@@ -67,6 +67,9 @@ public final class LogFormat {
     /** From this format, quoted and wrapped ratings are indexed, and deprecated language codes as their replacements. */
     public static final int CANONICAL_FACETS = TAKEDOWN_RECORDS;
 
+    /** From this format, a mirror's weight starts small and grows with its uptime. */
+    public static final int SLOW_START = TAKEDOWN_RECORDS;
+
     /** The format of a new or restored network. */
     public static final int LATEST = TAKEDOWN_RECORDS;
 

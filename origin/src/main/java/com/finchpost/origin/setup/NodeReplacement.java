@@ -7,6 +7,7 @@ import com.finchpost.files.JsonFiles;
 import com.finchpost.origin.admin.AdminApi;
 import com.finchpost.origin.config.NodeFiles;
 import com.finchpost.origin.config.NodeSpec;
+import com.finchpost.origin.control.MirrorRecord;
 import com.finchpost.protocol.rootlog.WitnessPolicy;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -37,6 +38,14 @@ public record NodeReplacement(
                                 .anyMatch(member -> member.id().equals(oldId)),
                 "origin node '%s' does not exist",
                 oldId);
+        for (MirrorRecord mirror : overview.mirrors()) {
+            // Volunteers choose their ids, and an audit tells nodes apart only by id.
+            checkArgument(
+                    !mirror.entry().id().equals(newNode.id())
+                            && !mirror.entry().url().equals(newNode.toAddress().url()),
+                    "mirror '%s' has the new node's id or url; choose another, or revoke that mirror",
+                    mirror.entry().id());
+        }
         Set<String> excludedIds = Set.of(oldId, newNode.id());
         List<Member> remaining = overview.members().stream()
                 .filter(member -> !excludedIds.contains(member.id()))

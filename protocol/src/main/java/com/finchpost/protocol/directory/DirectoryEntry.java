@@ -87,6 +87,11 @@ public record DirectoryEntry(
                 id, region, url, weight, newStatus, key, operator, shardCount, shards, shield, gatewayKey);
     }
 
+    public DirectoryEntry withWeight(int newWeight) {
+        return new DirectoryEntry(
+                id, region, url, newWeight, status, key, operator, shardCount, shards, shield, gatewayKey);
+    }
+
     public DirectoryEntry withShards(List<Integer> newShards) {
         return new DirectoryEntry(
                 id, region, url, weight, status, key, operator, shardCount, newShards, shield, gatewayKey);

@@ -233,6 +233,31 @@ class VolunteerTest {
         assertThat(output).contains("lists the regions [region-0]", "--region regoin-0");
     }
 
+    @Test
+    void operatorAndVolunteerSeeTheCurrentCauseOfFailedAudits() throws IOException {
+        volunteer = new ClusterNode(
+                "volunteer", ClusterNode.Role.MIRROR, "region-0", volunteer.url() + "/wrong", Behavior.HONEST, "");
+        MirrorConfig config = enrolMirror("--id=misrouted");
+        await().untilAsserted(
+                        () -> assertThat(runAdmin("mirrors").output()).containsPattern("misrouted .* unreachable"));
+
+        try (MirrorNode node = MirrorNode.start(config, runtime)) {
+            await().untilAsserted(
+                            () -> assertThat(runAdmin("mirrors").output()).containsPattern("misrouted .* status 404"));
+            await().untilAsserted(() -> assertThat(node.getStatus().problems())
+                    .anyMatch(problem -> problem.cause().contains("lookup ended with status 404")));
+        }
+    }
+
+    private static CommandResult runAdmin(String... arguments) {
+        return runCommand(Stream.of(
+                        List.of("admin"),
+                        List.of(arguments),
+                        List.of("--config=" + cluster.getNetworkFiles().getAdminConfigFile()))
+                .flatMap(List::stream)
+                .toArray());
+    }
+
     private static ConditionFactory await() {
         return Awaitility.await().atMost(Duration.ofMinutes(2));
     }

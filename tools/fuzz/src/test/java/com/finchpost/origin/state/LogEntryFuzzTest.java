@@ -56,6 +56,7 @@ class LogEntryFuzzTest {
                 new OperatorCommand.AddCredential(new Credential("moderator", Credential.Role.MODERATOR, tokenHash)),
                 new OperatorCommand.AddInvitation(new InvitationRecord("volunteer", tokenHash, 1, 1)),
                 new OperatorCommand.RevokeMirror(mirror.id()),
+                new ControlCommand.RaiseWeights(Map.of(mirror.key(), 11), 1),
                 new OperatorCommand.SetDelisted(mirror.id(), true, 1));
         Stream<LogEntry> entries = Stream.concat(
                 Stream.of(
