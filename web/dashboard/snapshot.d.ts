@@ -6,6 +6,7 @@ export interface Snapshot {
     readonly version: number;
     readonly age_millis: number;
     readonly lifetime_millis: number;
+    readonly clock_lag_millis?: number;
   };
   readonly origins: readonly Origin[];
   readonly egress_history_mbps: readonly number[];
@@ -17,6 +18,7 @@ export interface Snapshot {
     readonly local_share?: number;
     readonly origin_share?: number;
   };
+  readonly unmeasured_node_count?: number;
   readonly regions: readonly string[];
   readonly mirrors?: readonly Mirror[];
   readonly directory_error?: string;
@@ -42,6 +44,7 @@ export interface Mirror {
     readonly region: string;
     readonly url: string;
     readonly operator: string;
+    readonly weight?: number;
     readonly status: 'online' | 'offline' | 'delisted';
     readonly shard_count: number;
     readonly shards: readonly number[];
@@ -50,6 +53,8 @@ export interface Mirror {
   readonly status_reason: string;
   readonly status_since_millis: number;
   readonly contact?: string;
+  readonly target_weight?: number;
+  readonly ipv6_only?: boolean;
   readonly version_lag?: number;
   readonly root_expired: boolean;
   readonly software_version?: string;

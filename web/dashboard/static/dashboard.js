@@ -5,6 +5,7 @@
 const REFRESH_INTERVAL_MS = 2000;
 const PAGE_SIZE = 25;
 const MAX_SIGNING_AGE_MS = 30_000;
+const MAX_CLOCK_LAG_MS = 5000;
 const MAX_HEALTHY_LAG = 10;
 /** A shield renews its 10 minutes of signing every 2 s. */
 const MIN_RENEWED_SIGNING_SECONDS = 570;
@@ -31,6 +32,8 @@ const searchInput = getElement('#search', HTMLInputElement);
 const healthFilter = getElement('#health-filter', HTMLSelectElement);
 const previousButton = getElement('#previous-page', HTMLButtonElement);
 const nextButton = getElement('#next-page', HTMLButtonElement);
+/** Sorts mirror-2 before mirror-10. */
+const collator = new Intl.Collator('en', { numeric: true });
 /** @type {readonly Mirror[]} */
 let mirrors = [];
 let pageIndex = 0;
@@ -130,7 +133,7 @@ function computeCoverage(regions) {
     .filter((mirror) => getHealth(mirror) === 'healthy')
     .map(({ entry }) => entry);
   return new Map(
-    regions.map((region) => {
+    [...regions].sort(collator.compare).map((region) => {
       const entries = healthyEntries.filter((entry) => entry.region === region);
       return [
         region,
@@ -160,6 +163,12 @@ function renderAlerts({ newest_root: root, origins, directory_error }, coverage)
     alerts.push(['critical', 'The newest root has expired, so every lookup fails.']);
   } else if (root && root.age_millis > MAX_SIGNING_AGE_MS) {
     alerts.push(['critical', 'Signing has stopped. Lookups fail when the newest root expires.']);
+  }
+  if (root?.clock_lag_millis && root.clock_lag_millis > MAX_CLOCK_LAG_MS) {
+    alerts.push([
+      'warning',
+      "The clock of the machine that runs the dashboard is behind the origin's. Synchronise it.",
+    ]);
   }
   for (const { url, id = 'Origin node', status } of origins) {
     if (!status) alerts.push(['critical', `${id} is unreachable at ${url}.`]);
@@ -273,10 +282,15 @@ function formatShare(share) {
 }
 
 /** @param {Snapshot} snapshot */
-function renderLookups({ lookups }) {
+function renderLookups({ lookups, unmeasured_node_count: unmeasuredCount = 0 }) {
   const { per_second, p50_millis, p99_millis, shed_share, local_share, origin_share } =
     lookups ?? {};
-  renderFigure('lookups', formatNumber(per_second ?? 0, '/s'), `${formatShare(shed_share)} shed`);
+  if (unmeasuredCount > 0) {
+    const lowerBound = per_second ? `≥ ${formatNumber(per_second, '/s')}` : '–';
+    renderFigure('lookups', lowerBound, `Nodes not measured yet: ${formatNumber(unmeasuredCount)}`);
+  } else {
+    renderFigure('lookups', formatNumber(per_second ?? 0, '/s'), `${formatShare(shed_share)} shed`);
+  }
   renderFigure(
     'latency',
     per_second && p99_millis === undefined ? 'Very high' : formatNumber(p99_millis, ' ms'),
@@ -297,10 +311,14 @@ function renderHealth() {
   const problems = HEALTH_ORDER.filter(
     (health) => health !== 'healthy' && countMirrors(health) > 0,
   );
+  const ipv6OnlyCount = mirrors.filter((mirror) => mirror.ipv6_only).length;
   renderFigure(
     'health',
     `${formatNumber(countMirrors('healthy'))} of ${formatNumber(mirrors.length)}`,
-    problems.map((health) => `${countMirrors(health)} ${health}`).join(', '),
+    [
+      ...problems.map((health) => `${countMirrors(health)} ${health}`),
+      ...(ipv6OnlyCount > 0 ? [`${ipv6OnlyCount} IPv6 only`] : []),
+    ].join(', '),
   );
 }
 
@@ -392,6 +410,7 @@ function renderMirrors() {
         createNumberCell(mirror.lookups_per_second),
         createNumberCell(mirror.version_lag),
         createNumberCell(entry.shards.length),
+        createNumberCell(entry.weight, mirror.target_weight ? `/${mirror.target_weight}` : ''),
         `${entry.status} since ${new Date(mirror.status_since_millis).toLocaleString()}: ${mirror.status_reason}`,
       ),
     ),
@@ -400,7 +419,9 @@ function renderMirrors() {
 
 /** @param {Snapshot} snapshot */
 function renderSnapshot(snapshot) {
-  mirrors = snapshot.mirrors ?? [];
+  mirrors = [...(snapshot.mirrors ?? [])].sort((left, right) =>
+    collator.compare(left.entry.id, right.entry.id),
+  );
   const coverage = computeCoverage(snapshot.mirrors ? snapshot.regions : []);
   renderAlerts(snapshot, coverage);
   renderOrigins(snapshot);
@@ -419,6 +440,7 @@ async function refreshPage() {
   const main = getElement('main', HTMLElement);
   try {
     const response = await fetch('snapshot.json', { signal: AbortSignal.timeout(10_000) });
+    if (!response.ok) throw new Error(`status ${response.status}`);
     await response.json().then(renderSnapshot);
     main.className = '';
   } catch (error) {

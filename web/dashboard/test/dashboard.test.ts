@@ -282,6 +282,49 @@ describe('monitoring pages in Chromium', () => {
     assert.deepEqual(await readTexts(page, 'img, b'), []);
   });
 
+  it('sorts numbers in ids by value, and keeps the reason in a narrow window', async () => {
+    const mirrors = [10, 2, 1].map((index): Mirror => {
+      const mirror = createMirror(index);
+      const entry = { ...mirror.entry, id: `${'m'.repeat(60)}-${index}`, weight: 10 };
+      return { ...mirror, entry, target_weight: 40, ipv6_only: index === 2 };
+    });
+    const page = await openPage(dashboardUrl, createSnapshot(mirrors));
+    await waitForText(page, '#mirrors td:first-child', /^m+-1 m+-2 m+-10$/);
+    await waitForText(page, '#mirrors td:nth-child(10)', /^10\/40 /);
+    await waitForText(page, '#health p', /^1 IPv6 only$/);
+    for (const width of [375, 800, 1400]) {
+      await page.setViewport({ width, height: 800 });
+      const { left, right } = await page.$eval('#mirrors td:last-child', (cell) => {
+        const { left, right } = cell.getBoundingClientRect();
+        return { left, right };
+      });
+      assert.ok(left >= 0 && right <= width - 24, `${left} to ${right} of ${width} px`);
+    }
+  });
+
+  it('marks a sum that omits nodes, and warns of a slow clock', async () => {
+    const snapshot = { ...createSnapshot([]), unmeasured_node_count: 2 };
+    await waitForText(
+      await openPage(dashboardUrl, snapshot),
+      '#lookups',
+      /–\s*Nodes not measured yet: 2/,
+    );
+    const page = await openPage(dashboardUrl, {
+      ...snapshot,
+      lookups: { per_second: 12, shed_share: 0 },
+      newest_root: {
+        network_id: 'test',
+        key_epoch: 1,
+        version: 1,
+        age_millis: 0,
+        lifetime_millis: 300_000,
+        clock_lag_millis: 60_000,
+      },
+    });
+    await waitForText(page, '#lookups strong', /^≥ 12\/s$/);
+    await waitForText(page, '#alerts .warning', /clock .* is behind/);
+  });
+
   it('says that lookups fail once the newest root has expired', async () => {
     const page = await openPage(dashboardUrl, {
       ...createSnapshot([]),
@@ -325,6 +368,18 @@ describe('monitoring pages in Chromium', () => {
     await waitForText(page, '#signing strong.critical', /^[\d.]+ s$/);
     await waitForText(page, '#origins td:first-child', /^origin-0 origin-1 origin-2$/);
     await waitForText(page, '#row-range', /^1–4 of 4$/);
+  });
+
+  it("names a reverse proxy's status instead of parsing its error page", async () => {
+    const page = await browser.newPage();
+    await page.setRequestInterception(true);
+    page.on('request', (request) => {
+      void (request.url().endsWith('/snapshot.json')
+        ? request.respond({ status: 502, body: '<html>Bad Gateway</html>' })
+        : request.continue());
+    });
+    await page.goto(dashboardUrl);
+    await waitForText(page, '#alerts .critical', /out of date \(Error: status 502\)/);
   });
 
   it('marks the page as out of date when the command has exited', async () => {

@@ -2,8 +2,8 @@ package com.finchpost.cli.dashboard;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import com.finchpost.cli.terminal.CredentialFiles;
 import com.finchpost.cli.terminal.PrintingCommand;
-import com.finchpost.files.JsonFiles;
 import com.finchpost.protocol.config.AdminConfig;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -27,7 +27,7 @@ public final class DashboardCommand extends PrintingCommand implements Callable<
     @Override
     public Integer call() throws IOException, InterruptedException {
         checkArgument(port >= 0 && port <= 65_535, "--port is %s; expected 0 to 65535", port);
-        AdminConfig config = JsonFiles.readFile(configFile, AdminConfig.class);
+        AdminConfig config = CredentialFiles.readCredential(configFile);
         try (NetworkMonitor monitor = new NetworkMonitor(config, KnownDirectory.resolveFile(config));
                 DashboardServer server = new DashboardServer(port, monitor::buildSnapshot)) {
             monitor.startPolling();

@@ -50,7 +50,10 @@ final class DashboardServer implements AutoCloseable {
     private void handleRequest(HttpExchange exchange) throws IOException {
         String host = String.valueOf(exchange.getRequestHeaders().getFirst("Host"));
         if (!LOOPBACK_HOST.matcher(host).matches()) {
-            sendError(exchange, 403, "header Host must be localhost or a loopback address");
+            sendError(
+                    exchange,
+                    403,
+                    "header Host must be localhost or a loopback address. A reverse proxy must set it so, and must authenticate its users, because the dashboard does not");
         } else if (!exchange.getRequestMethod().equals("GET")) {
             exchange.getResponseHeaders().set("Allow", "GET");
             sendError(exchange, 405, "method must be GET");

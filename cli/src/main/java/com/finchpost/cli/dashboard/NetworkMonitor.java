@@ -8,6 +8,7 @@ import com.finchpost.origin.OriginStatus;
 import com.finchpost.origin.admin.AdminClient;
 import com.finchpost.origin.admin.FanOutClient;
 import com.finchpost.origin.control.MirrorRecord;
+import com.finchpost.origin.control.SlowStart;
 import com.finchpost.protocol.Limits;
 import com.finchpost.protocol.ReadPaths;
 import com.finchpost.protocol.VerificationException;
@@ -22,6 +23,7 @@ import com.finchpost.server.NodeRuntime;
 import com.finchpost.transport.AddressPolicy;
 import com.finchpost.transport.EventLoops;
 import com.finchpost.transport.HttpTransport;
+import com.google.common.base.Ticker;
 import com.google.common.collect.EvictingQueue;
 import com.google.common.collect.Maps;
 import java.io.IOException;
@@ -55,6 +57,7 @@ final class NetworkMonitor implements AutoCloseable {
     private final NodeRuntime runtime = NodeRuntime.create(EventLoops.create(1));
     private final ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor();
     private final HttpTransport originTransport;
+    private final OriginClock originClock = new OriginClock(runtime.getClock(), Ticker.systemTicker());
 
     // Each of these is confined to one polling thread.
     private final Queue<Double> egressSamples = EvictingQueue.create(EGRESS_SAMPLE_COUNT);
@@ -67,6 +70,7 @@ final class NetworkMonitor implements AutoCloseable {
     private volatile @Nullable VersionHeader newestHeader;
     private volatile @Nullable List<NetworkSnapshot.Mirror> mirrors;
     private volatile NetworkSnapshot.@Nullable Lookups lookups;
+    private volatile int unmeasuredNodeCount;
     private volatile List<NetworkSnapshot.Origin> origins = List.of();
     private volatile List<Double> egressHistory = List.of();
 
@@ -99,10 +103,12 @@ final class NetworkMonitor implements AutoCloseable {
                         header.keyEpoch(),
                         header.version(),
                         computeAgeMillis(header),
-                        Limits.MAX_ROOT_AGE_MILLIS);
+                        Limits.MAX_ROOT_AGE_MILLIS,
+                        originClock.getLagMillis());
         KnownDirectory known = directory;
         Collection<String> regions = known == null ? List.of() : known.regions();
-        return new NetworkSnapshot(root, origins, egressHistory, lookups, regions, mirrors, directoryError);
+        return new NetworkSnapshot(
+                root, origins, egressHistory, lookups, unmeasuredNodeCount, regions, mirrors, directoryError);
     }
 
     @Override
@@ -164,9 +170,13 @@ final class NetworkMonitor implements AutoCloseable {
                 .<Callable<NetworkSnapshot.Origin>>map(url -> () -> probeOrigin(url, trafficByUrl.get(url)))
                 .toList();
         origins = executor.invokeAll(probes).stream().map(Future::resultNow).toList();
-        egressSamples.add(
-                trafficByUrl.values().stream().mapToDouble(Traffic::egressMbps).sum());
-        egressHistory = List.copyOf(egressSamples);
+        // A sum that omits a running node is not the total.
+        if (trafficByUrl.size() >= listReachableOriginUrls().size()) {
+            egressSamples.add(trafficByUrl.values().stream()
+                    .mapToDouble(Traffic::egressMbps)
+                    .sum());
+            egressHistory = List.copyOf(egressSamples);
+        }
         fetchRoots(originTransport, listReachableOriginUrls());
     }
 
@@ -203,15 +213,19 @@ final class NetworkMonitor implements AutoCloseable {
                 .values();
         Map<String, Traffic> trafficByUrl = mirrorSampler.sampleTraffic(transport, reportingUrls);
         lookups = TrafficSampler.summarizeLookups(originTraffic, trafficByUrl.values());
+        unmeasuredNodeCount = originLookupSampler.countUnmeasuredNodes() + mirrorSampler.countUnmeasuredNodes();
         mirrors = records.stream()
                 .map(mirror -> {
                     VersionHeader header = mirrorRoots.get(mirror.entry().url());
                     Traffic traffic = trafficByUrl.get(mirror.entry().url());
+                    SlowStart slowStart = mirror.getSlowStart();
                     return new NetworkSnapshot.Mirror(
                             mirror.entry(),
                             mirror.statusReason(),
                             mirror.statusSinceMillis(),
                             mirror.getContact(),
+                            slowStart == null ? null : slowStart.targetWeight(),
+                            mirror.isIpv6Only(),
                             header == null ? null : Math.max(0, referenceVersion - header.version()),
                             header != null && computeAgeMillis(header) > Limits.MAX_ROOT_AGE_MILLIS,
                             mirrorSampler.findSoftwareVersion(mirror.entry().url()),
@@ -262,12 +276,13 @@ final class NetworkMonitor implements AutoCloseable {
         if (newest == null
                 || header.keyEpoch() > newest.keyEpoch()
                 || (header.keyEpoch() == newest.keyEpoch() && header.version() > newest.version())) {
+            originClock.recordTimestamp(header.timestampMillis());
             newestHeader = header;
         }
     }
 
     private long computeAgeMillis(VersionHeader header) {
-        return runtime.getClock().millis() - header.timestampMillis();
+        return originClock.estimateMillis() - header.timestampMillis();
     }
 
     private List<String> listOriginUrls() {

@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
  * Everything that the page receives. It has no token, token hash or invitation.
  *
  * @param newestRoot the newest verified root that any node has served
+ * @param unmeasuredNodeCount the answering nodes that {@code lookups} omits, because a rate needs two readings
  * @param mirrors null until they have been polled
  * @param directoryError why the last request for the directory failed; {@code mirrors} then uses the previous one
  */
@@ -18,10 +19,13 @@ record NetworkSnapshot(
         List<Origin> origins,
         List<Double> egressHistoryMbps,
         @Nullable Lookups lookups,
+        int unmeasuredNodeCount,
         Collection<String> regions,
         @Nullable List<Mirror> mirrors,
         @Nullable String directoryError) {
-    record Root(String networkId, long keyEpoch, long version, long ageMillis, long lifetimeMillis) {}
+    /** {@code clockLagMillis} is how far this machine's clock is at least behind the origin's; the age allows for it. */
+    record Root(
+            String networkId, long keyEpoch, long version, long ageMillis, long lifetimeMillis, long clockLagMillis) {}
 
     /** {@code status} is null for a node that did not answer. */
     record Origin(
@@ -45,6 +49,7 @@ record NetworkSnapshot(
             @Nullable Double originShare) {}
 
     /**
+     * @param targetWeight null unless the weight is still growing
      * @param versionLag null for a mirror that sent no valid root
      * @param signingSeconds for how long a shield reports that it signs without a renewal
      */
@@ -53,6 +58,8 @@ record NetworkSnapshot(
             String statusReason,
             long statusSinceMillis,
             @Nullable String contact,
+            @Nullable Integer targetWeight,
+            boolean ipv6Only,
             @Nullable Long versionLag,
             boolean rootExpired,
             @Nullable String softwareVersion,

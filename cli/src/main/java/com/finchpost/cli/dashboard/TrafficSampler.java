@@ -35,6 +35,7 @@ final class TrafficSampler {
 
     private Map<String, MetricSamples> previousReadings = Map.of();
     private long previousNanos;
+    private int unmeasuredNodeCount;
 
     /** Returns the traffic since the previous call by URL, for the nodes that answered both times without a restart. */
     Map<String, Traffic> sampleTraffic(HttpTransport transport, List<String> urls) throws InterruptedException {
@@ -54,9 +55,15 @@ final class TrafficSampler {
                         describeTraffic(reading.computeRates(previous, (double) (nowNanos - previousNanos) / 1e9)));
             }
         });
+        unmeasuredNodeCount = readings.size() - trafficByUrl.size();
         previousReadings = readings;
         previousNanos = nowNanos;
         return trafficByUrl;
+    }
+
+    /** Returns how many nodes answered the latest call, but have no rate yet. */
+    int countUnmeasuredNodes() {
+        return unmeasuredNodeCount;
     }
 
     /** Returns null for a node that did not answer the latest call. */

@@ -38,6 +38,7 @@ class TrafficSamplerTest {
 
             assertThat(sampler.recordReadings(Map.of("url", reading), ++nowNanos))
                     .hasSize(sentBytes == 20 ? 1 : 0);
+            assertThat(sampler.countUnmeasuredNodes()).isEqualTo(sentBytes == 20 ? 0 : 1);
             assertThat(sampler.findSoftwareVersion("url")).isEqualTo("9.9.9");
         }
     }
