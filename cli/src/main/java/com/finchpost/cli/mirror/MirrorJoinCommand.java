@@ -16,12 +16,16 @@ import com.finchpost.protocol.note.SigningKey;
 import com.finchpost.protocol.trust.TrustRoot;
 import com.finchpost.replica.enrolment.Invitation;
 import com.finchpost.server.NodeRuntime;
+import com.finchpost.server.ServerConfig;
 import com.finchpost.transport.HttpTransport;
 import com.google.common.base.Ascii;
 import java.io.File;
 import java.io.IOException;
 import java.io.PrintWriter;
+import java.net.Inet6Address;
+import java.net.InetAddress;
 import java.net.URI;
+import java.net.UnknownHostException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -43,6 +47,9 @@ import picocli.CommandLine.Parameters;
 public final class MirrorJoinCommand extends PrintingCommand implements Callable<Integer> {
     /** Below this, the space that the store reserves for one large version is too great a part of the quota. */
     private static final long MIN_DISK_QUOTA_BYTES = 500_000_000;
+
+    /** Twice the 62,500 active browsers of half a region. The memory budget and the descriptor limit still apply. */
+    private static final ServerConfig.Limits SHIELD_LIMITS = new ServerConfig.Limits(131_072, null, null);
 
     private static final int MAX_TOKEN_BYTES = 1024 * 1024;
     private static final Path DATA_DIRECTORY = Path.of("data");
@@ -104,6 +111,11 @@ public final class MirrorJoinCommand extends PrintingCommand implements Callable
         Path configFile = directory.resolve(MirrorCommand.CONFIG_FILE_NAME);
         MirrorConfig config = addCurrentTrustRoots(buildConfig(invitation, configFile));
         DirectoryEntry entry = enrolMirror(config, invitation.secret());
+        if (entry.isShield()) {
+            config = config.toBuilder()
+                    .server(config.server().withLimits(SHIELD_LIMITS))
+                    .build();
+        }
         JsonFiles.writeFile(
                 configFile, config.toBuilder().dataDirectory(DATA_DIRECTORY).build());
         PrintWriter output = getOutput();
@@ -115,6 +127,7 @@ public final class MirrorJoinCommand extends PrintingCommand implements Callable
                 entry.shards().size(),
                 entry.shardCount());
         warnOfNewRegion(invitation.network(), output);
+        warnIfIpv6Only(url.getHost(), output);
         output.println("To start it later: finchpost " + (entry.isShield() ? "shield" : "mirror") + " run --config "
                 + configFile);
         if (!enrolOnly) {
@@ -133,6 +146,18 @@ public final class MirrorJoinCommand extends PrintingCommand implements Callable
             output.printf(
                     "Warning: the invitation lists the regions %s. If --region %s is mistyped, repeat the command.%n",
                     regions, region);
+        }
+    }
+
+    private static void warnIfIpv6Only(String host, PrintWriter output) {
+        try {
+            if (Stream.of(InetAddress.getAllByName(host)).allMatch(Inet6Address.class::isInstance)) {
+                output.println(
+                        "Warning: " + host + " has no IPv4 address. Clients without IPv6 cannot reach the mirror,"
+                                + " so its share of the traffic stays small.");
+            }
+        } catch (UnknownHostException _) {
+            // The origin has resolved the host, so only this machine's resolver lacks it.
         }
     }
 

@@ -95,6 +95,8 @@ class ShieldTest {
                 .untilAsserted(() -> assertThat(StatusFormatter.formatRows(shieldNode.getStatus())
                                 .toString())
                         .contains("signing, for another", "16 held"));
+        assertThat(shield.server().limits().maxConnections()).isEqualTo(131_072);
+        assertThat(volunteer.server().limits().maxConnections()).isEqualTo(16_384);
         assertThat(requestDelegation("shield", shield.readKey())).isEqualTo(200);
         assertThat(requestDelegation("shield", volunteer.readKey()))
                 .as("with another key")
