@@ -52,7 +52,8 @@ that time; [docs/performance.md](../docs/performance.md) has the current ones. [
 - [Repair](repair.md)
 - [Bulk transfers on long, lossy links](bulk-transfers.md)
 - [The directory: liveness and shard assignment](directory.md)
-- [Sign-up, and weights that grow with uptime](sign-up.md)
+- [Weights that grow with uptime](weights.md)
+- [Sign-up](sign-up.md), not in the product
 - [Shard splits](shard-splits.md)
 - [Ten times the records](large-trees.md)
 - [Cached sections at 3,000 edits/s](deferred-updates.md)
@@ -88,8 +89,8 @@ that time; [docs/performance.md](../docs/performance.md) has the current ones. [
 - [The archive](archive.md)
 - [Restoring from the archive](restore-from-archive.md)
 - [Undoing a bulk mistake](revert.md)
-- [The PostgreSQL connector](postgres-connector.md)
-- [A mirror on a home connection](home-connection.md)
+- [The PostgreSQL connector](postgres-connector.md), not in the product
+- [A mirror on a home connection](home-connection.md), not in the product
 
 ## Measuring and testing
 

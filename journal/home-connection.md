@@ -1,5 +1,7 @@
 # A mirror on a home connection
 
+**This describes code in [`experiments/sign-up-and-home-connection`](../experiments/sign-up-and-home-connection), which is not in the product.**
+
 **Problem.** `mirror join` needed a URL, a region's name, and ports 80 and 443. A closed port showed only after the invitation was used, as a failed order or
 an offline mirror. A provider's new address ended the mirror until its volunteer noticed, and nothing said that a release was out.
 

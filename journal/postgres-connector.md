@@ -1,5 +1,7 @@
 # The PostgreSQL connector
 
+**This describes code in [`experiments/postgres-connector`](../experiments/postgres-connector), which is not in the product.**
+
 **Problem.** A team needed 57 dense lines of outbox and retry logic to keep a database in step, and had to pause every worker to reconcile.
 
 ## Choices

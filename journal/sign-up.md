@@ -1,8 +1,9 @@
-# Sign-up, and weights that grow with uptime
+# Sign-up
+
+**This describes code in [`experiments/sign-up-and-home-connection`](../experiments/sign-up-and-home-connection), which is not in the product.**
 
 Each of 1,400 volunteers needed an invitation that was made and delivered by hand. A shared invitation made them all one operator, which defeats
-the spread of shards and the pairs of private lookups, and revoking one mirror voided it for all. A new mirror that declared 1,000 Mbit/s
-had 25 times the default weight within 25 s.
+the spread of shards and the pairs of private lookups, and revoking one mirror voided it for all.
 
 ## What an approval does
 
@@ -26,15 +27,6 @@ The link has no secret, since it is public. It supplies the trust root over TLS,
 | Polls | A tenth of the time waited so far, from 1 to 60 s: 23 per second for 1,400 applicants |
 
 Someone with 400 addresses can fill the queue until the operator rejects those applications. One person can also apply several times, so the listing shows each source.
-
-## Weight
-
-Accumulating exact uptime would change the rule that applies audits. Instead the leader raises a weight by 1/32, at least by 1, for each 120 audit intervals that
-a mirror spends online without interruption, and the log carries only the result. From 10, the default of 40 takes 30 hours and 1,000 takes 152. A nightly reconnection costs
-at most one step; a rule that needs a whole day online would never raise such a mirror. A later increase of the declared uplink grows in the same way, or a mirror would join at 40 and then declare 1,000.
-
-Weights are relative, so mirrors that enrol together share the traffic equally at first. Mirrors that `network create` lists, as in test clusters and benchmarks, keep their listed weights.
-A mirror sizes its feed by its configured uplink, so the mesh is unaffected. The origin cannot measure an uplink: after six days online, a false declaration gets its weight.
 
 ## With 1,400 applications
 

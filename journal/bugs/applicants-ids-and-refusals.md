@@ -1,5 +1,8 @@
 # Four gaps in the first version of sign-up
 
+**This describes code in [`experiments/sign-up-and-home-connection`](../../experiments/sign-up-and-home-connection), which is not in the product.**
+The exception is the third fix, which invited mirrors need too. Its test in the product is in `DirectoryTest`.
+
 **Found by** a model that tested sign-up on a local cluster, and read its code.
 
 | Symptom | Cause | Fix | Test |
