@@ -263,7 +263,9 @@ public final class OriginNode implements AutoCloseable {
                             return state.requireControl();
                         },
                         time::requireMillis,
-                        publisher::requireTimeSigner)
+                        publisher::requireTimeSigner,
+                        publisher::getLastSealTimestampMillis,
+                        state::requestSharedBarrier)
                 .registerRoutes(router);
         new AdminEndpoints(state, config, secret).registerRoutes(router, runtime.getExecutor());
         new ShardEndpoints(state, splitter).registerRoutes(router, runtime.getExecutor());

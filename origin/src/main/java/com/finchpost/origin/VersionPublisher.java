@@ -53,6 +53,7 @@ final class VersionPublisher implements AutoCloseable {
     private final SignedVersionWatch signedVersions = new SignedVersionWatch();
     private final BlockingQueue<QueuedVersion> queue = new ArrayBlockingQueue<>(MAX_QUEUED_VERSIONS);
     private volatile long lastSealNanos = System.nanoTime();
+    private volatile long lastSealTimestampMillis;
     private volatile @Nullable DelayedRoot released;
 
     // Used only by the thread that calls publishNext.
@@ -77,6 +78,7 @@ final class VersionPublisher implements AutoCloseable {
     /** Accepts a version from the apply thread, and blocks it while publication lags. */
     void enqueueVersion(SealedVersion version, StoreSnapshot snapshot) {
         lastSealNanos = System.nanoTime();
+        lastSealTimestampMillis = version.root().header().timestampMillis();
         if (version.control().hasArchiver()) {
             archive.recordSeal(ArchiveApi.Seal.of(version.root(), StateHead.read(snapshot)));
         }
@@ -123,6 +125,11 @@ final class VersionPublisher implements AutoCloseable {
 
     long getSigningAgeMillis() {
         return TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - lastSealNanos);
+    }
+
+    /** Returns the cluster time of the newest version that this node has applied, or 0. */
+    long getLastSealTimestampMillis() {
+        return lastSealTimestampMillis;
     }
 
     Optional<VersionHeader> getServedHeader() {

@@ -14,9 +14,11 @@ import com.finchpost.replica.time.DelegationGrant;
 import com.finchpost.replica.time.Holdover;
 import com.finchpost.server.Handler;
 import com.finchpost.server.HttpException;
+import com.finchpost.server.Request;
 import com.finchpost.server.Response;
 import com.finchpost.server.Router;
 import com.finchpost.server.TrafficClass;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 
@@ -25,28 +27,55 @@ public final class DelegationEndpoint {
     /** A holdover, and a fifth more for what a shield adds to it against slow clocks. */
     static final long INTERVAL_MILLIS = Holdover.MAX_MILLIS * 6 / 5;
 
+    /** A node whose newest version is older may have missed a revocation or a key rotation, and needs a barrier. */
+    static final long MAX_SEAL_AGE_MILLIS = 3_000;
+
     private final Supplier<ControlState> currentControl;
     private final LongSupplier clusterMillis;
     private final Supplier<OnlineSigner> signerSupplier;
+    private final LongSupplier sealTimestampMillis;
+    private final Supplier<CompletableFuture<Boolean>> barrier;
 
-    /** Each supplier throws status 503 while this node lacks a current value, so an isolated node renews nothing. */
+    /**
+     * The first three suppliers throw status 503 while this node lacks a value, so an isolated node renews nothing.
+     *
+     * @param barrier completes with whether this node has applied every entry that was committed before the call
+     */
     public DelegationEndpoint(
-            Supplier<ControlState> currentControl, LongSupplier clusterMillis, Supplier<OnlineSigner> signerSupplier) {
+            Supplier<ControlState> currentControl,
+            LongSupplier clusterMillis,
+            Supplier<OnlineSigner> signerSupplier,
+            LongSupplier sealTimestampMillis,
+            Supplier<CompletableFuture<Boolean>> barrier) {
         this.currentControl = currentControl;
         this.clusterMillis = clusterMillis;
         this.signerSupplier = signerSupplier;
+        this.sealTimestampMillis = sealTimestampMillis;
+        this.barrier = barrier;
     }
 
     public void registerRoutes(Router router) {
-        router.get(
-                DelegationGrant.PATH,
-                TrafficClass.SYNC,
-                Handler.ofImmediate(request -> Response.ofBinary(createGrant(
-                                FeedCredential.parseRequest(request), BinaryParameters.requireHash(request, "nonce"))
-                        .encode())));
+        router.get(DelegationGrant.PATH, TrafficClass.SYNC, this::handleRequest);
     }
 
-    DelegationGrant createGrant(FeedCredential credential, Hash nonce) throws VerificationException {
+    CompletableFuture<Response> handleRequest(Request request) throws VerificationException {
+        FeedCredential credential = FeedCredential.parseRequest(request);
+        Hash nonce = BinaryParameters.requireHash(request, "nonce");
+        if (clusterMillis.getAsLong() - sealTimestampMillis.getAsLong() <= MAX_SEAL_AGE_MILLIS) {
+            return Response.ofBinary(createGrant(credential, nonce).encode()).toFuture();
+        }
+        // Only a shield may wait, and it is authorized again afterwards.
+        var _ = authorizeShield(credential, signerSupplier.get().networkId());
+        return barrier.get()
+                .thenCompose(isCurrent -> Handler.callAsync(Runnable::run, () -> {
+                    if (!isCurrent) {
+                        throw new HttpException(503, "this origin node may be behind");
+                    }
+                    return Response.ofBinary(createGrant(credential, nonce).encode());
+                }));
+    }
+
+    private DelegationGrant createGrant(FeedCredential credential, Hash nonce) throws VerificationException {
         OnlineSigner signer = signerSupplier.get();
         VerifierKey shieldKey = VerifierKey.parse(
                 authorizeShield(credential, signer.networkId()).key());
