@@ -10,7 +10,7 @@ replaying mirror, a page was 333 s old.
 lock, and the list is repeated if one fails. From the second repetition it keeps that lock for a while, as an overtaken search
 does. `finchpost lookup` also repeats a page that has expired while it waited to be printed; that part has no test.
 
-**Cost.** None for a list of one query. On a client whose other lookups keep raising the floor, a list that needs over 5 s fails
-after 16 rounds, with an error that says so. Not measured.
+**Cost.** None for a list of one query. On a client whose other lookups keep raising the floor, a list is repeated, and one whose
+repetition needs over 5 s fails after 16 rounds ([measurements](busy-client-fails-address-list.md)).
 
 **Test.** `MultiQueryLookupTest`, the three tests of batches.

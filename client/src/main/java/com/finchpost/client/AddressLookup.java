@@ -40,6 +40,14 @@ public final class AddressLookup {
     /** How often a list that takes several queries is looked up, while its first pages expire or are overtaken. */
     private static final int MAX_ROUND_COUNT = 16;
 
+    /** A repeated list must arrive before other lookups raise the floor again, so it sends this many queries at once. */
+    private static final int MAX_CONCURRENT_BATCHES = 32;
+
+    private interface BatchFetcher {
+        /** Returns one or more consecutive batches, of which the first begins with the address at {@code startIndex}. */
+        List<Batch> fetchFromIndex(int startIndex) throws IOException, InterruptedException;
+    }
+
     private record Batch(List<ResolvedPage> pages, CandidateAnswer candidate) {
         long getVersion() {
             return candidate.answer().root().getVersion();
@@ -83,36 +91,69 @@ public final class AddressLookup {
 
     /** The answers for a list that takes several batches are accepted together, when its pages are returned. */
     List<ResolvedPage> fetchPages(LookupExecutor executor) throws IOException, InterruptedException {
-        for (int roundCount = 0; roundCount < MAX_ROUND_COUNT; roundCount++) {
-            List<Batch> batches = fetchBatches(executor);
-            if (batches.size() == 1 || executor.tryAcceptAnswers(Lists.transform(batches, Batch::candidate))) {
-                return batches.stream().flatMap(batch -> batch.pages().stream()).toList();
+        List<Batch> batches = fetchBatches(index -> List.of(
+                new Batch(fetchBatch(index, executor), executor.getLastOutcome().candidate())));
+        boolean isFinal = batches.size() == 1;
+        for (int roundCount = 1;
+                !isFinal && !executor.tryAcceptAnswers(Lists.transform(batches, Batch::candidate));
+                roundCount++) {
+            if (roundCount == MAX_ROUND_COUNT) {
+                throw new IOException(
+                        "%d times, the first pages of %d addresses expired or were overtaken by concurrent lookups before the last arrived; look up fewer at a time"
+                                .formatted(MAX_ROUND_COUNT, addresses.size()));
             }
+            batches = fetchBatches(index -> fetchConcurrently(index, executor));
         }
-        throw new IOException(
-                "%d times, the first pages of %d addresses expired or were overtaken by concurrent lookups before the last arrived; look up fewer at a time"
-                        .formatted(MAX_ROUND_COUNT, addresses.size()));
+        return batches.stream().flatMap(batch -> batch.pages().stream()).toList();
     }
 
     /** Returns the batches of all addresses, in ascending order of their versions. */
-    private List<Batch> fetchBatches(LookupExecutor executor) throws IOException, InterruptedException {
+    private List<Batch> fetchBatches(BatchFetcher fetcher) throws IOException, InterruptedException {
         List<Batch> batches = new ArrayList<>();
         for (int index = 0, restartCount = 0; index < addresses.size(); ) {
-            var batch = new Batch(
-                    fetchBatch(index, executor), executor.getLastOutcome().candidate());
-            if (batches.isEmpty() || batches.getLast().getVersion() <= batch.getVersion()) {
-                batches.add(batch);
-                index += batch.pages().size();
-            } else if (++restartCount == MAX_RESTART_COUNT) {
-                throw new IOException("the version of the answers decreased %d times".formatted(MAX_RESTART_COUNT));
-            } else {
+            for (Batch batch : fetcher.fetchFromIndex(index)) {
+                if (batches.isEmpty() || batches.getLast().getVersion() <= batch.getVersion()) {
+                    batches.add(batch);
+                    index += batch.pages().size();
+                    continue;
+                }
+                if (++restartCount == MAX_RESTART_COUNT) {
+                    throw new IOException("the version of the answers decreased %d times".formatted(MAX_RESTART_COUNT));
+                }
                 // The node with the higher version may be gone, so its batches are the ones to repeat.
                 while (!batches.isEmpty() && batches.getLast().getVersion() > batch.getVersion()) {
                     index -= batches.removeLast().pages().size();
                 }
+                break;
             }
         }
         return batches;
+    }
+
+    /** A {@link BatchFetcher} of which no answer is final. */
+    private List<Batch> fetchConcurrently(int startIndex, LookupExecutor executor)
+            throws IOException, InterruptedException {
+        List<AddressLookup> parts = new ArrayList<>();
+        for (int index = startIndex; index < addresses.size() && parts.size() < MAX_CONCURRENT_BATCHES; ) {
+            int endIndex = index
+                    + resolveBatch(addresses.subList(index, addresses.size())).size();
+            parts.add(new AddressLookup(
+                    addresses.subList(index, endIndex), filter, reviewCount, cursor, redirectsByCompany));
+            index = endIndex;
+        }
+        List<Batch> batches = executor.runConcurrently(Lists.transform(
+                parts,
+                part -> queries -> new Batch(
+                        part.fetchBatch(0, (query, _) -> queries.executeQuery(query, _ -> false)),
+                        queries.getLastOutcome().candidate())));
+        // A new redirect record can displace a part's last addresses.
+        int count = 1;
+        while (count < batches.size()
+                && batches.get(count - 1).pages().size()
+                        == parts.get(count - 1).addresses.size()) {
+            count++;
+        }
+        return batches.subList(0, count);
     }
 
     /** Returns the pages of as many addresses from {@code startIndex} as fit one query. An answer with all pages is final. */
@@ -131,8 +172,8 @@ public final class AddressLookup {
         }
     }
 
-    private List<ResolvedPage> fetchAssumedBatch(List<String> remaining, QueryExecutor executor)
-            throws IOException, InterruptedException {
+    /** Resolves as many of the first {@code remaining} addresses as fit one query, by the known redirect records. */
+    private List<Resolution> resolveBatch(List<String> remaining) {
         List<Resolution> resolutions = new ArrayList<>();
         int recordCount = 0;
         for (String address : remaining) {
@@ -143,6 +184,12 @@ public final class AddressLookup {
             }
             resolutions.add(resolution);
         }
+        return resolutions;
+    }
+
+    private List<ResolvedPage> fetchAssumedBatch(List<String> remaining, QueryExecutor executor)
+            throws IOException, InterruptedException {
+        List<Resolution> resolutions = resolveBatch(remaining);
         QueryExecutor checkingExecutor =
                 (query, isFinal) -> executeWithRedirects(query, isFinal, remaining, resolutions, executor);
         List<String> companies = Lists.transform(resolutions, Resolution::company);

@@ -1,5 +1,6 @@
 package com.finchpost.client;
 
+import com.finchpost.client.LookupExecutor.MultiQueryLookup;
 import com.finchpost.client.fetch.NodeFetcher;
 import com.finchpost.client.oblivious.PrivateFetcher;
 import com.finchpost.client.policy.PolicyState;
@@ -64,10 +65,6 @@ public final class FinchpostClient implements Closeable {
 
     /** Further lookups wait before their timers start, so that the client's own queues do not look like slow nodes. */
     private static final int MAX_CONCURRENT_SEARCHES = 32;
-
-    private interface MultiQueryLookup<T> {
-        T fetchResult(LookupExecutor queries) throws IOException, InterruptedException;
-    }
 
     private final Semaphore searchPermits = new Semaphore(MAX_CONCURRENT_SEARCHES, true);
     private final ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor();
@@ -228,6 +225,8 @@ public final class FinchpostClient implements Closeable {
     public CompletableFuture<Receipt> lookupReceipt(String address, int reviewCount) {
         AddressLookup lookup = new AddressLookup(List.of(address), null, reviewCount, null, Map.of());
         return startQueries(queries -> {
+            // An overtaken receipt is not repeated, so its queries must have the state file's floor.
+            trust.reloadState();
             ResolvedPage page = lookup.fetchBatch(0, (query, _) -> queries.executeQuery(query, _ -> false))
                     .getFirst();
             QueryResult result = queries.getLastOutcome().result();
@@ -301,14 +300,15 @@ public final class FinchpostClient implements Closeable {
     }
 
     private <T> CompletableFuture<T> startSearch(TreeId tree, Query query, Function<QueryResult, T> converter) {
-        return startLookup(
-                () -> converter.apply(runSearch(tree, query, _ -> true, null).result()));
+        return startLookup(() ->
+                converter.apply(runSearch(tree, query, _ -> true, null, true).result()));
     }
 
     private <T> CompletableFuture<T> startQueries(MultiQueryLookup<T> lookup) {
         return startLookup(() -> {
             try (var queries = new LookupExecutor(
-                    (query, isFinal, previous) -> runSearch(TreeId.DATA, query, isFinal, previous),
+                    (query, isFinal, previous, needsPermit) ->
+                            runSearch(TreeId.DATA, query, isFinal, previous, needsPermit),
                     new AcceptanceLock(trust))) {
                 return lookup.fetchResult(queries);
             }
@@ -354,11 +354,17 @@ public final class FinchpostClient implements Closeable {
     }
 
     private QueryTask.Outcome runSearch(
-            TreeId tree, Query query, Predicate<QueryResult> isFinal, @Nullable QueryResult previous)
+            TreeId tree,
+            Query query,
+            Predicate<QueryResult> isFinal,
+            @Nullable QueryResult previous,
+            boolean needsPermit)
             throws IOException, InterruptedException {
         QueryTask.Outcome outcome;
-        searchPermits.acquire();
-        var holdsPermit = new AtomicBoolean(true);
+        if (needsPermit) {
+            searchPermits.acquire();
+        }
+        var holdsPermit = new AtomicBoolean(needsPermit);
         Runnable releasePermit = () -> {
             if (holdsPermit.getAndSet(false)) {
                 searchPermits.release();

@@ -6,13 +6,20 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.finchpost.client.FakeNetwork.Node;
 import com.finchpost.client.FakeNetwork.Version;
+import com.finchpost.protocol.company.CompanyId;
+import com.finchpost.protocol.company.CompanyKeys;
 import com.finchpost.protocol.index.ReviewFilter;
+import com.finchpost.protocol.proof.Query;
+import com.finchpost.protocol.tree.TreeId;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
@@ -28,6 +35,9 @@ class MultiQueryLookupTest {
     private static final List<String> ADDRESSES = List.of(COMPANY, "b.example");
 
     private static final int FULL_PAGE = AddressLookup.MAX_REVIEW_COUNT;
+
+    private static final Query DIRECTORY_QUERY = new Query(
+            List.of(CompanyKeys.createScoreRange(CompanyId.parse(COMPANY).partitionHash())));
 
     private final AdjustableClock clock = new AdjustableClock();
     private final FakeNetwork network = new FakeNetwork(clock);
@@ -109,6 +119,63 @@ class MultiQueryLookupTest {
                     .isEqualTo(16);
             release.complete(null);
             assertThat(listVersions(pages.join())).containsExactly(16L, 16L);
+        }
+    }
+
+    @Test
+    void repeatedListSendsItsQueriesConcurrentlyAndWaitsForNoPermitUnderItsLock(@TempDir Path directory)
+            throws Exception {
+        BlockingQueue<CompletableFuture<Void>> releases = new LinkedBlockingQueue<>();
+        node.behavior = (path, response) -> {
+            var release = new CompletableFuture<Void>();
+            if (path.equals("/v1/lookup")) {
+                releases.add(release);
+            } else if (!path.equals("/v1/directory")) {
+                release.complete(null);
+            }
+            return release.thenApply(_ -> response);
+        };
+        Path stateFile = directory.resolve("state");
+        ClientBuilder otherClient = network.configureClient(List.of(network.addNode("other", "near")))
+                .stateFile(stateFile);
+        try (FinchpostClient client =
+                network.configureClient().stateFile(stateFile).build()) {
+            CompletableFuture<List<ResolvedPage>> pages = client.lookupAddresses(ADDRESSES, FULL_PAGE);
+            List<CompletableFuture<QueryResult>> permitHolders = new ArrayList<>();
+            releases.take().complete(null);
+            // After the third overtaken round, the list has the longest retention of the lock.
+            for (int version = 16; version <= 18; version++) {
+                List<CompletableFuture<Void>> pending =
+                        version == 16 ? List.of(releases.take()) : List.of(releases.take(), releases.take());
+                network.publishScore(version);
+                assertThat(FakeNetwork.lookupOnce(otherClient).version()).isEqualTo(version);
+                while (version == 18 && permitHolders.size() < 64) {
+                    permitHolders.add(client.executeQuery(TreeId.DIRECTORY, DIRECTORY_QUERY));
+                }
+                pending.forEach(release -> release.complete(null));
+            }
+            List.of(releases.take(), releases.take()).forEach(release -> release.complete(null));
+
+            assertThat(listVersions(pages.join())).containsExactly(18L, 18L);
+            assertThat(permitHolders).noneMatch(CompletableFuture::isDone);
+        }
+    }
+
+    @Test
+    void receiptIsNotBelowTheFloorThatAnotherProcessHasStored(@TempDir Path directory) throws IOException {
+        Path stateFile = directory.resolve("state");
+        node.freezeAt(network.latest);
+        network.publishScore(16);
+        try (FinchpostClient client = network.configureClient()
+                .stateFile(stateFile)
+                .retryDuration(Duration.ZERO)
+                .build()) {
+            ClientBuilder otherClient = network.configureClient(List.of(network.addNode("other", "near")));
+            assertThat(FakeNetwork.lookupOnce(otherClient.stateFile(stateFile)).version())
+                    .isEqualTo(16);
+
+            assertThatThrownBy(client.lookupReceipt(COMPANY, 20)::join)
+                    .hasMessageMatching("(?s).*version 15.* below .*16.*");
         }
     }
 

@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * One search's use of a {@link TrustStore}'s lock. A search whose answers are overtaken repeatedly retains the lock
  * until its next response or a timeout, so that no other search can raise the floor meanwhile. Only {@link
- * #releaseRetainedLock} is thread-safe.
+ * #isRetained} and {@link #releaseRetainedLock} are thread-safe.
  */
 public final class AcceptanceLock {
     /** After the first, the second and each later overtaken answer. */
@@ -51,6 +51,10 @@ public final class AcceptanceLock {
             releaseAfter(lock, accepted ? 0 : retentionEndMillis - DeviceClock.SYSTEM.readMonotonicMillis());
         }
         return accepted;
+    }
+
+    public boolean isRetained() {
+        return retainedLock.get() != null;
     }
 
     public void releaseRetainedLock() {

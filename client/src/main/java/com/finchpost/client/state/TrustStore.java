@@ -106,6 +106,13 @@ public final class TrustStore {
         }
     }
 
+    /** Adopts the floor and the key epoch that other processes have stored. */
+    public synchronized void reloadState() throws IOException {
+        if (file != null) {
+            mergeStoredState(file);
+        }
+    }
+
     /** Moves to the last key epoch of {@code chain}, which has signed something. {@link #saveState} stores it. */
     public synchronized void adoptChain(TrustChain chain) throws VerificationException {
         TrustSnapshot adopted = snapshot.followChain(chain);
