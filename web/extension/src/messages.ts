@@ -127,6 +127,7 @@ export type WorkerRequest =
   | LookupRequest
   | { readonly type: 'cancel'; readonly viewId: string }
   | ({ readonly type: 'revalidate' } & Revalidation)
+  | { readonly type: 'tab-loading' }
   | { readonly type: 'diagnostics' };
 
 /** Tells the visible views that the view `viewId` has received an answer. */
@@ -188,6 +189,11 @@ export async function requestLookup(
 /** In Chromium, a content script outlives an update, but no longer receives notifications or settings. */
 export function isExtensionConnected(): boolean {
   return (chrome.runtime as { id?: string } | undefined)?.id !== undefined;
+}
+
+/** Whether the caller's tab is loading, which includes the wait for the next document's response. */
+export async function requestTabLoading(): Promise<boolean> {
+  return (await sendRequest<boolean>({ type: 'tab-loading' })) ?? false;
 }
 
 /** Whether the worker confirms that it has accepted no later version or key epoch. Uses no network. */

@@ -247,7 +247,10 @@ async function handleDiagnostics(): Promise<Diagnostics> {
   }
 }
 
-async function handleRequest(request: WorkerRequest): Promise<unknown> {
+async function handleRequest(
+  request: WorkerRequest,
+  sender: chrome.runtime.MessageSender,
+): Promise<unknown> {
   switch (request.type) {
     case 'lookup':
       return handleLookup(request);
@@ -256,13 +259,15 @@ async function handleRequest(request: WorkerRequest): Promise<unknown> {
       return undefined;
     case 'revalidate':
       return handleRevalidation(request);
+    case 'tab-loading':
+      return sender.tab?.status === 'loading';
     case 'diagnostics':
       return handleDiagnostics();
   }
 }
 
-chrome.runtime.onMessage.addListener((request: WorkerRequest, _sender, sendResponse) => {
-  void handleRequest(request).then(sendResponse);
+chrome.runtime.onMessage.addListener((request: WorkerRequest, sender, sendResponse) => {
+  void handleRequest(request, sender).then(sendResponse);
   return true; // Keeps the channel open for the asynchronous response.
 });
 

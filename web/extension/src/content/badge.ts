@@ -1,4 +1,5 @@
 import { MAX_ROOT_AGE_MS } from '@finchpost/client';
+import { requestTabLoading } from '../messages.js';
 import {
   type BadgeCorner,
   badgeCorner,
@@ -193,20 +194,31 @@ class BadgeOverlay {
    * after `pagehide`, so the answer has to leave the screen when the navigation begins.
    */
   #hideDuringNavigations(signal: AbortSignal): void {
+    const { style } = this.#overlay;
     let navigationCount = 0;
-    const showOverlay = () => void this.#overlay.style.removeProperty('visibility');
-    const hideOverlay = () => {
+    const hideOverlay = async () => {
       const navigationId = ++navigationCount;
-      this.#overlay.style.visibility = 'hidden';
-      void waitForTimeout(NAVIGATION_TIMEOUT_MS).then(() => {
-        if (navigationId === navigationCount) showOverlay();
-      });
+      const isLatest = () => navigationId === navigationCount && !signal.aborted;
+      style.visibility = 'hidden';
+      do await waitForTimeout(NAVIGATION_TIMEOUT_MS);
+      while (isLatest() && (await isNavigationPending()));
+      if (isLatest()) style.visibility = '';
     };
-    window.addEventListener('beforeunload', hideOverlay, { capture: true, signal });
+    window.addEventListener('beforeunload', () => void hideOverlay(), { capture: true, signal });
+
+    // A content script does not receive `navigateerror`. A call of `history.replaceState` aborts
+    // the event's signal too, although the navigation continues, and then fires its own event.
+    let visibilityBeforeAbort: string | undefined;
+    const handleAbort = () => {
+      visibilityBeforeAbort = style.visibility;
+      style.visibility = '';
+      queueMicrotask(() => (visibilityBeforeAbort = undefined));
+    };
+    const watchCancellation = (event: Event) => {
+      style.visibility = visibilityBeforeAbort ?? style.visibility;
+      (event as Event & { signal: AbortSignal }).signal.addEventListener('abort', handleAbort);
+    };
     const { navigation } = window as { navigation?: EventTarget };
-    // A content script does not receive `navigateerror`.
-    const watchCancellation = (event: Event) =>
-      (event as Event & { signal: AbortSignal }).signal.addEventListener('abort', showOverlay);
     navigation?.addEventListener('navigate', watchCancellation, { signal });
   }
 
@@ -324,6 +336,11 @@ class BadgeOverlay {
     );
     if (!this.#overlay.isConnected) layOutBeforeBody(this.root, this.#overlay);
   }
+}
+
+/** While the document itself loads, the tab's status does not reveal a navigation. */
+async function isNavigationPending(): Promise<boolean> {
+  return document.readyState === 'complete' && requestTabLoading();
 }
 
 function createStatus(state: ViewState): Child[] {

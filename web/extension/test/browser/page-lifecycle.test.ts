@@ -114,6 +114,39 @@ describe('the badge', () => {
         });
 
       if (target === 'chromium')
+        it('stays hidden during a slow navigation, also after history.replaceState', async (context) => {
+          const silentServer = await startServer(() => undefined);
+          context.after(() => silentServer.close());
+          const badge = await session.openVerifiedShop('leaving-slowly', SHOP_PATH);
+          await badge.evaluate((root) => {
+            const element = root.querySelector('.badge');
+            const options = { visibilityProperty: true };
+            addEventListener('beforeunload', () => {
+              const visibilities: unknown[] = [];
+              window.setTimeout(() => {
+                history.replaceState({}, '');
+                visibilities.push(element?.checkVisibility(options));
+              });
+              // After the badge's timeout of 10 s.
+              window.setTimeout(() => {
+                visibilities.push(element?.checkVisibility(options));
+                stop();
+                Object.assign(window, { visibilities });
+              }, 12_000);
+            });
+          });
+          await badge.page.evaluate(`location.assign('http://localhost:${silentServer.port}/')`);
+          await waitForExpression(badge.page, 'window.visibilities');
+          assert.deepEqual(await badge.page.evaluate('visibilities'), [false, false]);
+          await waitUntil(() =>
+            badge.evaluate((root) =>
+              root.querySelector('.badge')?.checkVisibility({ visibilityProperty: true }),
+            ),
+          );
+          await badge.page.close();
+        });
+
+      if (target === 'chromium')
         it(
           'has left the screen before its tab is hidden',
           { todo: 'Chromium draws no further frame, and shows the last one on return' },
