@@ -10,6 +10,8 @@ that time; [docs/performance.md](../docs/performance.md) has the current ones. [
 - [Measuring the p99 in real browsers](browser-benchmark.md)
 - [A region prior from the time zone](region-prior.md)
 - [Private lookups](private-lookups.md)
+- [The pairs of a private search](private-pairs.md)
+- [One answer per lookup](one-answer-per-lookup.md)
 - [The simulator runs the real scheduler, against a finite origin](simulated-scheduler.md)
 - [One health table per client](health-table.md), and its [failover and backoff](client-failover.md), and [retry timeout](retry-timeout.md)
 - [One client policy](client-policy.md)
@@ -83,10 +85,14 @@ that time; [docs/performance.md](../docs/performance.md) has the current ones. [
 - [Write throughput](write-throughput.md)
 - [Deleting burst mode](burst-mode.md)
 - [Moderators' mistakes, reading back, and erasure](moderation.md)
+- [What counts as a takedown](takedown-records.md)
+- [Sellers, aliases and facets in log format 6](names-in-format-6.md)
 - [The takedown guard is on by default](guard-by-default.md)
 - [Key rotation and restore](keys-and-restore.md)
 - [A public log of roots](root-log.md)
 - [The archive](archive.md)
+- [What the archiver and the origin believe of each other](archive-identity.md)
+- [One model test for all restore paths](restore-model-test.md)
 - [Restoring from the archive](restore-from-archive.md)
 - [Undoing a bulk mistake](revert.md)
 - [The PostgreSQL connector](postgres-connector.md), not in the product

@@ -139,7 +139,7 @@ class TakedownModelTest {
         }
         assertThat(String.join("\n", refusals))
                 .contains("is not met", "would undo a takedown", "has no records", "target of an alias")
-                .contains("leave an alias with records", "if_unchanged_since", "already used", "published under");
+                .contains("with records that no page shows", "if_unchanged_since", "already used", "published under");
         List<Review> reviews =
                 shops.stream().flatMap(shop -> shop.reviews().stream()).toList();
         assertThat(reviews).filteredOn(review -> review.isVisible).hasSizeGreaterThan(SHOP_COUNT / 2);
