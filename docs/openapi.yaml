@@ -498,7 +498,7 @@ paths:
         required: true
         content: {application/json: {schema: {$ref: '#/components/schemas/OperatorCommand'}}}
       responses:
-        '204': {description: Applied}
+        '204': {description: 'Applied, and part of a signed version'}
         4XX: {$ref: '#/components/responses/Refused'}
         5XX: {$ref: '#/components/responses/Unavailable'}
   /v1/admin/keys:
