@@ -17,3 +17,17 @@ For lookups it was `finchpost bench mirror --no-peers --records 100000 --coverag
 The Zipf runs vary too much to show a difference. Uncached lookups fell by about a third, probably because [forwarded sections are compressed again](bugs/relayed-zstd-frame.md).
 The full mirror ran at d883d75c, after the changes to admission, with `--coverage 1 --duration 10 --warmup 20 --workloads ZIPF`. Its median is a fifth lower, but its runs
 lie on both sides of the release's.
+
+## The fixes of 0.7.0
+
+`finchpost bench write --runs 1 --edits 500000 --latency-seconds 0 --etcd-load`, in three alternating runs on 32 otherwise idle cores.
+
+| Measurement | 7a349fac | c6d2bb24 |
+|---|---|---|
+| The whole command with its set-up, s | 54.9; 42.8; 48.5 | 57.0; 52.0; 62.8 |
+| Edits/s in the last quarter of a run | 14,210; 28,810; 21,410 | 10,960; 16,790; 11,280 |
+| The cluster's CPU per edit, µs | 586; 471; 514 | 556; 529; 640 |
+| Disk bytes per edit | 30,020; 26,830; 26,480 | 30,240; 29,670; 30,480 |
+
+The peak write rate was lower in each pair, and the last quarter's median fell by almost half, although the runs vary twofold. We suspect [log format 6](takedown-records.md), which writes a row
+per edited company and makes deletes wait for earlier mutations, but did not isolate it. The brief's 300 edits/s are far below either rate.
