@@ -1,6 +1,7 @@
 package com.finchpost.origin.moderation;
 
 import com.finchpost.origin.log.LogFormat;
+import com.finchpost.origin.state.LostVersions;
 import com.finchpost.protocol.codec.Bytes;
 import com.finchpost.store.StoreReader;
 import com.finchpost.store.WriteTransaction;
@@ -28,8 +29,11 @@ public final class UnrecordedEdits {
         }
     }
 
+    /** From log format 6, that also holds if a restore lost {@code version}, and so undid edits without recording which. */
     public static boolean existAfter(StoreReader store, long version) {
         Bytes row = store.getMetadata(KEY);
-        return row != null && Longs.fromByteArray(row.array()) > version;
+        return (row != null && Longs.fromByteArray(row.array()) > version)
+                || (LostVersions.findRecoveredVersion(store, version).isPresent()
+                        && LogFormat.read(store) >= LogFormat.TAKEDOWN_RECORDS);
     }
 }

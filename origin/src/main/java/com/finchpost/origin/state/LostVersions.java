@@ -37,11 +37,15 @@ public final class LostVersions {
     /** Returns the version that a restore recovered in place of {@code version}, if it skipped that one. */
     public static OptionalLong findRecoveredVersion(StateStore store, long version) {
         try (StoreSnapshot snapshot = store.records().openSnapshot()) {
-            return readRanges(snapshot).stream()
-                    .filter(range -> range.contains(version))
-                    .mapToLong(Range::lowerEndpoint)
-                    .findFirst();
+            return findRecoveredVersion(snapshot, version);
         }
+    }
+
+    public static OptionalLong findRecoveredVersion(StoreReader store, long version) {
+        return readRanges(store).stream()
+                .filter(range -> range.contains(version))
+                .mapToLong(Range::lowerEndpoint)
+                .findFirst();
     }
 
     static List<Range<Long>> readRanges(StoreReader store) {

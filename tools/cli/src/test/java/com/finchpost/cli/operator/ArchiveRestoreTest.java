@@ -288,6 +288,26 @@ class ArchiveRestoreTest {
     }
 
     @Test
+    void conditionOnALostVersionIsRefused() throws Exception {
+        createArchive(stopOrigin()).close();
+        runCommand(RESTORE + " --discard-after-version " + putVersion);
+        startRestoredOrigin();
+
+        assertFails(deleteCompanyIfUnchangedSince(takedownVersion), "if_unchanged_since");
+        assertThat(runCommand("export" + RESTORED_ADMIN)).contains("defamatory");
+
+        assertThat(deleteCompanyIfUnchangedSince(putVersion).exitCode()).isZero();
+    }
+
+    private CommandResult deleteCompanyIfUnchangedSince(long version) throws IOException {
+        Files.writeString(
+                directory.resolve("edit.jsonl"),
+                "{\"if_unchanged_since\": %d, \"operations\": [%s]}"
+                        .formatted(version, Json.encodeLine(Operation.ofDeleteCompany("new.example"))));
+        return executeCommand("write @edit.jsonl --yes" + RESTORED_ADMIN);
+    }
+
+    @Test
     void cosignedNetworkIsNotRestoredWithoutWitnesses() throws Exception {
         SigningKey key = SigningKey.generate("witness.example");
         Checkpoint checkpoint = Checkpoint.sign(spec.networkId(), 1, 1_000_000, Hash.digest(new byte[1]), key);
