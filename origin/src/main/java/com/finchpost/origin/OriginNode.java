@@ -267,7 +267,7 @@ public final class OriginNode implements AutoCloseable {
                         publisher::getLastSealTimestampMillis,
                         state::requestSharedBarrier)
                 .registerRoutes(router);
-        new AdminEndpoints(state, config, secret).registerRoutes(router, runtime.getExecutor());
+        new AdminEndpoints(state, config, secret, archive::awaitLastSeal).registerRoutes(router, runtime.getExecutor());
         new ShardEndpoints(state, splitter).registerRoutes(router, runtime.getExecutor());
         new RecordEndpoints(state, publisher.getSignedVersions()).registerRoutes(router, runtime.getExecutor());
         NodeCache cache = resources.register(NodeCache.start(

@@ -137,6 +137,18 @@ class ArchiverTest {
     }
 
     @Test
+    void revocationWaitsForAStoppedArchiverUntilTheTimeout() throws Exception {
+        startNetwork(1, SETTINGS);
+        var _ = cluster.admin.createCredential("leaked", Credential.Role.MODERATOR);
+        stopArchiver();
+
+        cluster.admin.executeCommand(new OperatorCommand.RevokeCredential("leaked"));
+
+        assertThat(cluster.sendGet("origin-0", "/metrics").getBodyText())
+                .containsPattern("\nfinchpost_origin_archive_lag_seconds ([2-9]|[1-9][0-9])");
+    }
+
+    @Test
     void nodeThatTheArchiverCannotReachLearnsThePositionFromItsPeers() throws Exception {
         startNetwork(3, SETTINGS);
         cluster.stopNode("origin-2");

@@ -36,11 +36,19 @@ public final class AdminEndpoints {
     private final ReplicatedState state;
     private final OriginConfig config;
     private final ClusterSecret secret;
+    private final ArchiveBarrier archiveBarrier;
 
-    public AdminEndpoints(ReplicatedState state, OriginConfig config, ClusterSecret secret) {
+    /** Waits, with a timeout, until the archive has this node's last version. */
+    public interface ArchiveBarrier {
+        void awaitLastSeal() throws InterruptedException;
+    }
+
+    public AdminEndpoints(
+            ReplicatedState state, OriginConfig config, ClusterSecret secret, ArchiveBarrier archiveBarrier) {
         this.state = state;
         this.config = config;
         this.secret = secret;
+        this.archiveBarrier = archiveBarrier;
     }
 
     public void registerRoutes(Router router, Executor executor) {
@@ -99,6 +107,8 @@ public final class AdminEndpoints {
             state.requireLogFormat(LogFormat.REGIONS);
         }
         state.commitCommand(command, operator, CommandIds.deriveId(request, command));
+        // A restore keeps the archive's credentials unless some source shows a later version.
+        archiveBarrier.awaitLastSeal();
         return Response.ofNoContent();
     }
 

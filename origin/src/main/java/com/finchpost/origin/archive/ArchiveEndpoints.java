@@ -131,6 +131,13 @@ public final class ArchiveEndpoints {
         return hasArchive() ? tracker.getProgress().purgedVersion() : Long.MAX_VALUE;
     }
 
+    /** Blocks until an archive that keeps up has this node's last version. */
+    public void awaitLastSeal() throws InterruptedException {
+        if (hasArchive()) {
+            tracker.awaitLastSeal();
+        }
+    }
+
     private boolean hasArchive() {
         return refreshCredential() != null;
     }

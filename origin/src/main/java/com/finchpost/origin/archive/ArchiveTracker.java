@@ -9,6 +9,7 @@ import java.util.Deque;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -66,6 +67,22 @@ public final class ArchiveTracker {
     synchronized void updateReports(String reporterHash, Consumer<ReportedProgress> update) {
         if (reporterHash.equals(tokenHash)) {
             update.accept(reports);
+            notifyAll();
+        }
+    }
+
+    /**
+     * Blocks until the last recorded seal is archived, or the archive's lag reaches {@link #TIMEOUT}. In the second case,
+     * mirrors can show a restore that the archive ends early.
+     */
+    synchronized void awaitLastSeal() throws InterruptedException {
+        TimedSeal last = recentSeals.peekLast();
+        while (last != null && !isArchived(last.seal().position())) {
+            Duration remaining = TIMEOUT.minus(measureLag());
+            if (!remaining.isPositive()) {
+                return;
+            }
+            TimeUnit.NANOSECONDS.timedWait(this, remaining.toNanos());
         }
     }
 
