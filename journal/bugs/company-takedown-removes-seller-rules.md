@@ -8,7 +8,7 @@ refused. For an alias, the command removed the alias and left the reviews.
 **Fix.** It puts the rules again in the same transaction, on condition that they are unchanged. In log format 6, rules
 neither lift a company's takedown nor are refused by it. For an alias, the command fails and names the target.
 
-**Cost.** One more read. Until log format 6, the kept rules let new keys of that company be written. The API's
+**Cost.** One more read. Until log format 6, the command [refuses a marketplace](takedown-before-format-6-does-not-hold.md). The API's
 `delete_company` still removes every record.
 
 **Test.** `RedirectTest.marketplaceTakedownKeepsItsRulesAndHolds`. `aliasOutlivesItsDeletedTargetButNotItsOwnDeletion`

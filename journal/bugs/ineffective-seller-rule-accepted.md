@@ -5,10 +5,10 @@
 
 **Cause.** Only a rule's characters were checked.
 
-**Fix.** A put is refused unless each rule, read as a URL, yields its own placeholder under the whole list, and has `*`
-only as a whole segment or value. The check precedes the log, and skips preconditions, so stored rules can be replaced.
+**Fix.** The commands refuse a put unless each rule, read as a URL, yields its own placeholder under the whole list, and has `*`
+only as a whole segment or value. The API [only reports it](ineffective-rules-block-takedown-and-revert.md).
 Lookups decode as before. A partial wildcard was not added, because deployed clients would read it literally.
 
 **Cost.** An import or `diff` of an export with such a rule needs `--allow-any-value`.
 
-**Test.** `ResolutionTest.writeOfAMalformedRedirectNamesTheCause` and `effectiveRulesCanReplaceStoredIneffectiveOnes`.
+**Test.** `ResolutionTest.checkOfIneffectiveRulesNamesTheCause` and `effectiveRulesCanReplaceStoredIneffectiveOnes`.

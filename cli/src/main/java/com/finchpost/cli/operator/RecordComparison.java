@@ -1,5 +1,6 @@
 package com.finchpost.cli.operator;
 
+import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNull;
 
 import com.finchpost.origin.admin.RecordApi;
@@ -7,6 +8,7 @@ import com.finchpost.protocol.codec.Bytes;
 import com.finchpost.protocol.codec.Hash;
 import com.finchpost.protocol.company.CompanyId;
 import com.finchpost.protocol.company.CompanyKeys;
+import com.finchpost.protocol.company.SellerName;
 import com.finchpost.protocol.redirect.Redirect;
 import com.finchpost.protocol.tree.RecordKey;
 import com.finchpost.protocol.write.Operation;
@@ -15,7 +17,9 @@ import com.finchpost.store.bulk.ImportRecord;
 import com.google.common.base.Strings;
 import com.google.common.base.Utf8;
 import java.nio.charset.StandardCharsets;
+import java.util.HashMap;
 import java.util.Iterator;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -26,6 +30,13 @@ final class RecordComparison {
     private final Iterator<ImportRecord> dump;
     private final Iterator<RecordApi.ExportedRecord> export;
     private final Consumer<String> nameListener;
+
+    /** The targets of the stored aliases that the dump does not replace. */
+    private final Map<Hash, String> targetsByAlias = new HashMap<>();
+
+    /** By the hash of a host, one of its sellers to which the dump adds a record. */
+    private final Map<Hash, String> sellersByHost = new HashMap<>();
+
     private @Nullable ImportRecord nextDumped;
     private @Nullable StoredRecord nextStored;
     private @Nullable CompanyId company;
@@ -120,17 +131,37 @@ final class RecordComparison {
         }
         // A database need not know the aliases and rules that moderators manage by command.
         boolean isUnlistedRedirect = dumpValue == null && key.sortKey().equals(Redirect.SORT_KEY);
-        if (isUnlistedRedirect
-                && isCompanyInDump
-                && Redirect.decode(storedValue) instanceof Redirect.Alias(String target)) {
+        if (isUnlistedRedirect && Redirect.decode(storedValue) instanceof Redirect.Alias(String target)) {
+            targetsByAlias.put(current.partitionHash(), target);
             // The origin would refuse the puts under the alias, but accept the deletes of their copies at the target.
-            throw new IllegalArgumentException(
-                    "the dump has records of %s, which is an alias of %s; list them under %2$s, or remove the alias"
-                            .formatted(current, target));
+            checkArgument(
+                    !isCompanyInDump,
+                    "the dump has records of %s, which is an alias of %s; list them under %s, or remove the alias",
+                    current,
+                    target,
+                    target);
+            checkAliasSellers(current.partitionHash());
+        }
+        String name = current.name();
+        if (storedValue == null && name != null && SellerName.isSeller(name)) {
+            Hash host = RecordKey.hashPartition(SellerName.extractHost(name));
+            sellersByHost.putIfAbsent(host, name);
+            checkAliasSellers(host);
         }
         return isUnlistedRedirect || Objects.equals(storedValue, dumpValue)
                 ? null
                 : new Difference(current, key.sortKey().toUtf8(), storedValue, dumpValue);
+    }
+
+    /** A seller of an alias is refused like the alias. Either can come first in the order of keys. */
+    private void checkAliasSellers(Hash host) {
+        String seller = sellersByHost.get(host);
+        String target = targetsByAlias.get(host);
+        checkArgument(
+                seller == null || target == null,
+                "the dump has records of %s, whose host is an alias of %s; list them under that host's seller, or remove the alias",
+                seller,
+                target);
     }
 
     /** When a company's first key is consumed, each side that has the company is at its first record of it. */

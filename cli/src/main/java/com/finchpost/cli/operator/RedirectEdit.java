@@ -23,18 +23,25 @@ record RedirectEdit(CompanyId company, @Nullable String storedValue) {
 
     /**
      * Returns the transaction that deletes {@code company}, but keeps its seller rules. Throws {@link
-     * IllegalArgumentException} for an alias, whose deletion would leave the reviews that it shows.
+     * IllegalArgumentException} for an alias, whose deletion would leave the reviews that it shows, and for rules before log format 6.
      */
     static Transaction createCompanyTakedown(RecordClient client, CompanyId company)
             throws IOException, InterruptedException {
         Operation deletion = Operation.ofDeleteCompany(company.toString());
-        String value = client.fetchLogFormat() >= LogFormat.ALIASES ? client.fetchRedirect(company) : null;
+        int logFormat = client.fetchLogFormat();
+        String value = logFormat >= LogFormat.ALIASES ? client.fetchRedirect(company) : null;
         return switch (Redirect.decode(value)) {
             case null -> Transaction.of(deletion);
             case Redirect.Alias(String target) ->
                 throw new IllegalArgumentException(
                         "%s is an alias of %s; take that company down, or use 'finchpost alias remove'; nothing was changed"
                                 .formatted(company, target));
+            case Redirect.Marketplace _
+            when logFormat < LogFormat.TAKEDOWN_RECORDS ->
+                throw new IllegalArgumentException(
+                        ("%s has seller rules, which would end its takedown in log format %d; run 'finchpost marketplace remove' first,"
+                                        + " and set them again once every origin node is upgraded; nothing was changed")
+                                .formatted(company, logFormat));
             case Redirect.Marketplace rules ->
                 new Transaction(
                         null,

@@ -339,6 +339,7 @@ final class VersionBuilder {
     }
 
     private Outcome executeTransaction(EncodedTransaction candidate) {
+        aliasGuard.recordNames(candidate, logFormat);
         TransactionGuards guards = createGuards(candidate);
         Outcome refusal = findRefusal(candidate, guards);
         if (refusal == null && logFormat >= LogFormat.GUARDS) {

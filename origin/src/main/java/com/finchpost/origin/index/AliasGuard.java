@@ -13,13 +13,13 @@ import com.finchpost.store.CompanyNames;
 import com.finchpost.store.SellerIndex;
 import com.finchpost.store.StoreReader;
 import com.finchpost.store.WriteTransaction;
-import com.google.common.collect.Maps;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,27 +38,33 @@ public record AliasGuard(AliasIndex aliases, Supplier<WriteTransaction> metadata
                 .findFirst();
     }
 
-    /** Returns the refusal of {@code candidate}, or records its sellers' names for the next candidates and returns null. */
-    public @Nullable Outcome checkTransaction(EncodedTransaction candidate, int logFormat) {
-        Outcome refusal = aliases.findViolation(candidate.mutations(), records);
-        if (refusal != null || logFormat < LogFormat.ALIAS_SELLERS) {
-            return refusal;
-        }
+    /** Stores the names of the sellers and aliases of {@code candidate}, which the guards need. Other names wait for the seal. */
+    public void recordNames(EncodedTransaction candidate, int logFormat) {
         Annotation annotation = candidate.annotation();
-        Map<Hash, String> namesByHash = new HashMap<>();
-        for (Bytes name : annotation == null ? List.<Bytes>of() : annotation.companyNames()) {
-            namesByHash.put(Hash.digest(name.array()), name.toUtf8());
+        if (annotation == null || logFormat < LogFormat.ALIAS_SELLERS) {
+            return;
         }
-        refusal = findHiddenSeller(candidate.mutations(), namesByHash);
-        if (refusal == null) {
-            // Other names are stored only at the seal.
-            Maps.filterValues(namesByHash, SellerName::isSeller)
-                    .forEach((hash, name) -> CompanyNames.putName(metadata.get(), hash, name));
+        Set<Hash> addedAliases = candidate.mutations().stream()
+                .filter(mutation -> CompanyChange.findTarget(mutation) != null)
+                .map(Mutation::partitionHash)
+                .collect(Collectors.toSet());
+        for (Bytes name : annotation.companyNames()) {
+            Hash company = Hash.digest(name.array());
+            if (SellerName.isSeller(name.toUtf8()) || addedAliases.contains(company)) {
+                CompanyNames.putName(metadata.get(), company, name.toUtf8());
+            }
         }
-        return refusal;
     }
 
-    private @Nullable Outcome findHiddenSeller(List<Mutation> mutations, Map<Hash, String> namesByHash) {
+    /** Returns the refusal of {@code candidate}, or null. Call {@link #recordNames} first. */
+    public @Nullable Outcome checkTransaction(EncodedTransaction candidate, int logFormat) {
+        Outcome refusal = aliases.findViolation(candidate.mutations(), records);
+        return refusal != null || logFormat < LogFormat.ALIAS_SELLERS
+                ? refusal
+                : findHiddenSeller(candidate.mutations());
+    }
+
+    private @Nullable Outcome findHiddenSeller(List<Mutation> mutations) {
         if (aliases.isEmpty() && mutations.stream().allMatch(mutation -> CompanyChange.findTarget(mutation) == null)) {
             return null;
         }
@@ -70,7 +76,7 @@ public record AliasGuard(AliasIndex aliases, Supplier<WriteTransaction> metadata
         for (Map.Entry<Hash, CompanyChange> entry : changes.entrySet()) {
             Hash company = entry.getKey();
             CompanyChange change = entry.getValue();
-            Hash host = change.leavesPutRecord() ? findHost(company, namesByHash) : null;
+            Hash host = change.leavesPutRecord() ? findHost(company) : null;
             boolean isPutHidden = host != null && getChange(changes, host).target != null;
             boolean isNewAlias = change.target != null && !aliases.containsAlias(company);
             if (isPutHidden || (isNewAlias && keepsStoredSeller(company, changes))) {
@@ -81,10 +87,8 @@ public record AliasGuard(AliasIndex aliases, Supplier<WriteTransaction> metadata
     }
 
     /** Returns null unless {@code company} is known as a seller. */
-    private @Nullable Hash findHost(Hash company, Map<Hash, String> namesByHash) {
-        String name = namesByHash.containsKey(company)
-                ? namesByHash.get(company)
-                : CompanyNames.findCompany(metadata.get(), company).name();
+    private @Nullable Hash findHost(Hash company) {
+        String name = CompanyNames.findCompany(metadata.get(), company).name();
         return name != null && SellerName.isSeller(name) ? RecordKey.hashPartition(SellerName.extractHost(name)) : null;
     }
 

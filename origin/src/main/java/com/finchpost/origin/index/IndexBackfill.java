@@ -102,7 +102,7 @@ public final class IndexBackfill {
                 mutations.add(aliasMutation);
             }
             remainingBytes -= COMPANY_COST_BYTES;
-            moveCursor(findSuccessor(company));
+            moveCursor(company.findSuccessor());
         }
         return mutations;
     }
@@ -133,15 +133,5 @@ public final class IndexBackfill {
                                 .writeBytes(requireNonNullElse(reindexKey, Bytes.EMPTY)
                                         .array())
                                 .toByteArray()));
-    }
-
-    private static @Nullable Hash findSuccessor(Hash hash) {
-        byte[] bytes = hash.toByteArray();
-        for (int index = bytes.length - 1; index >= 0; index--) {
-            if (++bytes[index] != 0) {
-                return Hash.read(bytes, 0);
-            }
-        }
-        return null;
     }
 }

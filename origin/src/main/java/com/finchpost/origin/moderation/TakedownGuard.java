@@ -97,9 +97,7 @@ public record TakedownGuard(
     }
 
     List<RecordKey> listAliasKeys(RecordKey key) {
-        return aliases.apply(key.partitionHash()).stream()
-                .map(alias -> new RecordKey(alias, key.sortKey()))
-                .toList();
+        return ReviewAliases.listAliasKeys(metadata.get(), key, aliases);
     }
 
     List<RecordKey> listForms(RecordKey key) {

@@ -18,6 +18,7 @@ import com.finchpost.store.WriteTransaction;
 import com.google.common.base.Suppliers;
 import com.google.common.collect.HashMultimap;
 import com.google.common.collect.SetMultimap;
+import com.google.common.collect.Sets;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -169,7 +170,7 @@ public final class TransactionGuards {
 
     /** Returns whether the company of {@code key} is an alias, and its target's review of that id was edited. */
     private boolean wasEditedAtAliasTarget(RecordKey key, long earlierVersion) {
-        return TransactionRemovals.resolveAlias(key, this::readValue)
+        return ReviewAliases.resolveAlias(guard.metadata().get(), key, this::readValue)
                 .filter(target -> EditVersions.wasEditedAfter(guard.metadata().get(), target, earlierVersion))
                 .isPresent();
     }
@@ -189,8 +190,10 @@ public final class TransactionGuards {
 
     /** Returns {@code key} in the other companies from which its review can come. */
     private List<RecordKey> listSources(RecordKey key) {
-        List<RecordKey> sources = new ArrayList<>(guard.listAliasKeys(key));
-        addedAliases.get(key.partitionHash()).forEach(alias -> sources.add(new RecordKey(alias, key.sortKey())));
+        List<RecordKey> sources = new ArrayList<>(ReviewAliases.listAliasKeys(
+                guard.metadata().get(),
+                key,
+                target -> Sets.union(guard.aliases().apply(target), addedAliases.get(target))));
         removals.listDeletesOfId(key).stream()
                 .filter(deleted -> !deleted.partitionHash().equals(key.partitionHash()))
                 .forEach(sources::add);

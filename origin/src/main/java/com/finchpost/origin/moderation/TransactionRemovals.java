@@ -7,7 +7,6 @@ import com.finchpost.protocol.codec.Bytes;
 import com.finchpost.protocol.codec.Hash;
 import com.finchpost.protocol.company.AscendingIds;
 import com.finchpost.protocol.company.CompanyKeys;
-import com.finchpost.protocol.redirect.AliasKeys;
 import com.finchpost.protocol.redirect.Redirect;
 import com.finchpost.protocol.tree.Mutation;
 import com.finchpost.protocol.tree.RecordKey;
@@ -26,7 +25,6 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -108,15 +106,8 @@ public final class TransactionRemovals {
             return List.of(key);
         }
         List<RecordKey> locations = new ArrayList<>(Withdrawals.listLocations(metadata, key));
-        resolveAlias(key, valueReader).ifPresent(locations::add);
+        ReviewAliases.resolveAlias(metadata, key, valueReader).ifPresent(locations::add);
         return locations;
-    }
-
-    /** Returns the review's key at the target, if the company of {@code key} is an alias. */
-    public static Optional<RecordKey> resolveAlias(RecordKey key, Function<RecordKey, @Nullable Bytes> valueReader) {
-        Bytes redirect = isReview(key) ? valueReader.apply(Redirect.createKey(key.partitionHash())) : null;
-        Hash target = redirect == null ? null : AliasKeys.findTarget(redirect);
-        return target == null ? Optional.empty() : Optional.of(new RecordKey(target, key.sortKey()));
     }
 
     /** Returns the removals other than restorable deletes and id conversions. Only {@link #findMoves} needs the records. */

@@ -8,6 +8,7 @@ import com.finchpost.origin.index.CompanyRecords;
 import com.finchpost.origin.log.EncodedTransaction;
 import com.finchpost.origin.log.LogEntry;
 import com.finchpost.origin.moderation.EditVersions;
+import com.finchpost.origin.moderation.ReviewAliases;
 import com.finchpost.origin.moderation.TransactionRemovals;
 import com.finchpost.origin.outcome.Outcome;
 import com.finchpost.origin.setup.ArchiveReplay;
@@ -23,6 +24,7 @@ import com.finchpost.protocol.tree.Mutation;
 import com.finchpost.protocol.tree.RecordKey;
 import com.finchpost.protocol.tree.TreeId;
 import com.finchpost.store.CompanyNames;
+import com.finchpost.store.StoreReader;
 import com.finchpost.store.StoreSnapshot;
 import com.google.common.collect.HashMultimap;
 import com.google.common.collect.SetMultimap;
@@ -261,7 +263,9 @@ public final class RevertPlan {
             }
         }
         if (replay.getVersion() == version) {
-            addVersion(version);
+            try (StoreSnapshot names = replay.openSnapshot()) {
+                addVersion(version, names);
+            }
             unsealedTransactions.clear();
             unsealedAppliedIds.clear();
             sealedRecords.close();
@@ -269,8 +273,8 @@ public final class RevertPlan {
         }
     }
 
-    /** Adds the edits of {@code version}, while {@link #sealedRecords} is still the version before. */
-    private void addVersion(long version) {
+    /** Adds the edits of {@code version}, while {@link #sealedRecords} is still the version before. {@code names} is that version itself. */
+    private void addVersion(long version, StoreReader names) {
         UnsealedRecords records = new UnsealedRecords(sealedRecords);
         for (ExecutedTransaction transaction : unsealedTransactions) {
             boolean isReverted =
@@ -279,7 +283,7 @@ public final class RevertPlan {
                     && (transaction.isApplied() || !scope.ignoredCredentials().contains(transaction.credential()))) {
                 new TransactionRemovals(transaction.transaction())
                         .listMissedKeys(sealedRecords, records::isAbsent, records::getValue)
-                        .forEach(key -> addOtherEdit(key, version, transaction.credential(), records));
+                        .forEach(key -> addOtherEdit(key, version, transaction.credential(), records, names));
             }
             if (!transaction.isApplied()) {
                 continue;
@@ -291,7 +295,7 @@ public final class RevertPlan {
             for (Mutation mutation : transaction.transaction().mutations()) {
                 RecordKey key = EditVersions.getEditedKey(mutation);
                 if (!isReverted) {
-                    addOtherEdit(key, version, transaction.credential(), records);
+                    addOtherEdit(key, version, transaction.credential(), records, names);
                 } else if (mutation instanceof Mutation.DeletePartition) {
                     records.visitRecords(
                             mutation.partitionHash(), (deleted, value) -> table.addRevertedEdit(deleted, value, null));
@@ -310,11 +314,11 @@ public final class RevertPlan {
     }
 
     /** An edit of a review also counts at the company's aliases, whose lookups show it. */
-    private void addOtherEdit(RecordKey key, long version, String credential, UnsealedRecords records) {
+    private void addOtherEdit(
+            RecordKey key, long version, String credential, UnsealedRecords records, StoreReader names) {
         table.addOtherEdit(key, version, credential);
-        for (Hash alias : addedAliases.get(key.partitionHash())) {
-            RecordKey aliasKey = new RecordKey(alias, key.sortKey());
-            if (TransactionRemovals.resolveAlias(aliasKey, records::getValue).equals(Optional.of(key))) {
+        for (RecordKey aliasKey : ReviewAliases.listAliasKeys(names, key, addedAliases::get)) {
+            if (ReviewAliases.resolveAlias(names, aliasKey, records::getValue).equals(Optional.of(key))) {
                 table.addOtherEdit(aliasKey, version, credential);
             }
         }

@@ -20,6 +20,7 @@ import com.finchpost.protocol.tree.TreeId;
 import com.finchpost.protocol.trust.TrustRoot;
 import com.finchpost.protocol.version.VersionHeader;
 import com.finchpost.store.Durability;
+import com.finchpost.store.SellerIndex;
 import com.finchpost.store.StoreSnapshot;
 import com.finchpost.store.WriteTransaction;
 import com.finchpost.store.engine.ManifestCheck;
@@ -367,6 +368,7 @@ final class WorkingCopy implements Closeable {
                 recovered = target;
                 try (WriteTransaction transaction = store.records().beginTransaction()) {
                     UnrecordedEdits.recordLastVersion(transaction, target.version());
+                    SellerIndex.addUnnamedCompanies(transaction);
                     transaction.commit(Durability.SYNC);
                 }
                 if (!sources.addListedNodes(store)) {

@@ -11,6 +11,7 @@ import com.finchpost.origin.outcome.Outcome;
 import com.finchpost.protocol.company.CompanyKeys;
 import com.finchpost.protocol.company.SellerName;
 import com.finchpost.protocol.index.ReviewFacets;
+import com.finchpost.protocol.redirect.Redirect;
 import com.finchpost.protocol.write.Guard;
 import com.finchpost.protocol.write.Operation;
 import com.finchpost.protocol.write.Transaction;
@@ -88,6 +89,16 @@ final class WriteExecution {
                         transactionIndex,
                         "%s is the seller whose long id has that digest; one whose URL has those digits is %s"
                                 .formatted(operation.company(), literalName));
+            }
+            if (operation.op() == Operation.Kind.PUT && Redirect.KEY.equals(operation.key())) {
+                // Not a refusal, because a takedown or a revert puts the rules that an earlier release stored.
+                try {
+                    Redirect.checkRules(requireNonNull(operation.value()));
+                } catch (IllegalArgumentException e) {
+                    indexWarnings.putIfAbsent(
+                            transactionIndex,
+                            "the rules of %s are stored, but %s".formatted(operation.company(), e.getMessage()));
+                }
             }
             if (operation.op() == Operation.Kind.PUT
                     && requireNonNull(operation.key()).startsWith(CompanyKeys.REVIEW_PREFIX)) {
@@ -217,7 +228,8 @@ final class WriteExecution {
             case ALIAS_WITH_RECORDS ->
                 WriteResult.ofRefused(
                         id,
-                        "operations[%d] would leave an alias, or a seller of an alias, with records that no page shows; they belong to the alias's target"
+                        ("operations[%d] would leave an alias, or a seller of an alias, with records that no page shows; they belong to the alias's target"
+                                        + " (after a restore from mirrors, any company without a name counts as a seller until 'finchpost diff' records it)")
                                 .formatted(outcome.detail()));
             case PUBLISHED_ELSEWHERE ->
                 WriteResult.ofRefused(

@@ -63,8 +63,9 @@ class AliasIndexTest {
                 EncodedTransaction candidate = encodeTransaction(operations, model.rowKeySet());
                 List<Mutation> mutations = candidate.mutations();
 
-                Outcome refusal = new AliasGuard(index, () -> transaction, () -> transaction)
-                        .checkTransaction(candidate, logFormat);
+                AliasGuard guard = new AliasGuard(index, () -> transaction, () -> transaction);
+                guard.recordNames(candidate, logFormat);
+                Outcome refusal = guard.checkTransaction(candidate, logFormat);
 
                 assertThat(refusal == null).as("%s after %s", operations, model).isEqualTo(isValid(next));
                 outcomes.add(refusal == null ? Outcome.Kind.APPLIED : refusal.kind());

@@ -7,6 +7,7 @@ import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.util.Base64;
 import java.util.HexFormat;
+import org.jspecify.annotations.Nullable;
 
 /** A SHA-256 digest as four big-endian words, ordered as unsigned bytes. */
 public record Hash(long word0, long word1, long word2, long word3) implements Comparable<Hash> {
@@ -57,6 +58,17 @@ public record Hash(long word0, long word1, long word2, long word3) implements Co
         byte[] bytes = new byte[BYTES];
         write(bytes, 0);
         return bytes;
+    }
+
+    /** Returns the next hash in ascending order, or null after the last. */
+    public @Nullable Hash findSuccessor() {
+        byte[] bytes = toByteArray();
+        for (int index = bytes.length - 1; index >= 0; index--) {
+            if (++bytes[index] != 0) {
+                return read(bytes, 0);
+            }
+        }
+        return null;
     }
 
     public String toBase64() {

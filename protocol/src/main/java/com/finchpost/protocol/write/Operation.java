@@ -7,7 +7,6 @@ import com.finchpost.protocol.company.CompanyId;
 import com.finchpost.protocol.company.CompanyKeys;
 import com.finchpost.protocol.company.CompanyMemberDeserializer;
 import com.finchpost.protocol.company.CompanyRecord;
-import com.finchpost.protocol.redirect.Redirect;
 import com.finchpost.protocol.tree.Mutation;
 import java.util.Locale;
 import org.jspecify.annotations.Nullable;
@@ -44,14 +43,8 @@ public record Operation(
     /** Throws {@link IllegalArgumentException} naming the invalid member. A delete's {@code value} is ignored. */
     public Mutation toMutation() {
         return switch (op) {
-            case PUT -> {
-                var record = new CompanyRecord(company, requireMember("key", key), requireMember("value", value));
-                // Only for a put: a precondition may name the ineffective rules that an earlier release stored.
-                if (record.key().equals(Redirect.KEY)) {
-                    Redirect.checkRules(record.value());
-                }
-                yield record.toMutation();
-            }
+            case PUT ->
+                new CompanyRecord(company, requireMember("key", key), requireMember("value", value)).toMutation();
             case DELETE -> new Mutation.Delete(CompanyKeys.parseKey(company, requireMember("key", key)));
             case DELETE_COMPANY -> {
                 checkArgument(key == null, "delete_company takes no key; use delete to remove one record");

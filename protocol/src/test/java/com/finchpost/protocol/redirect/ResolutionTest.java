@@ -50,15 +50,23 @@ class ResolutionTest {
                         "alias www.shop.example", "must be spelled 'shop.example'",
                         "alias https://shop.example", "not a normalised host name",
                         "sellers /stores/*", "needs {seller} exactly once",
-                        "sellers /product/{seller}_*.html", "not a whole segment or value",
-                        "sellers /shop?tab=a*&id={seller}", "not a whole segment or value",
-                        "sellers /shop?{seller}", "matches no URL",
-                        "sellers /shop?id=1&id={seller}", "matches no URL",
-                        "sellers /store/{seller} /store/feedback/{seller}.html", "is unreachable",
                         "sellers stores/{seller}", "must start with '/'")
                 .forEach((value, cause) -> assertThatIllegalArgumentException()
                         .isThrownBy(() -> Operation.ofPut("a.example", Redirect.KEY, value)
                                 .toMutation())
+                        .withMessageContaining(cause));
+    }
+
+    @Test
+    void checkOfIneffectiveRulesNamesTheCause() {
+        Map.of(
+                        "sellers /product/{seller}_*.html", "not a whole segment or value",
+                        "sellers /shop?tab=a*&id={seller}", "not a whole segment or value",
+                        "sellers /shop?{seller}", "matches no URL",
+                        "sellers /shop?id=1&id={seller}", "matches no URL",
+                        "sellers /store/{seller} /store/feedback/{seller}.html", "is unreachable")
+                .forEach((value, cause) -> assertThatIllegalArgumentException()
+                        .isThrownBy(() -> Redirect.checkRules(value))
                         .withMessageContaining(cause));
     }
 
@@ -71,6 +79,7 @@ class ResolutionTest {
                 List.of(new Precondition("a.example", Redirect.KEY, null, "sellers /shop?{seller}")),
                 List.of(Operation.ofPut("a.example", Redirect.KEY, rules)));
 
+        Redirect.checkRules(rules);
         assertThat(replacement.toMutations()).hasSize(1);
     }
 }

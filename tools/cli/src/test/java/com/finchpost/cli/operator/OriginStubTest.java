@@ -39,6 +39,7 @@ class OriginStubTest {
     private final NodeRuntime runtime = NodeRuntime.create(EventLoops.create(1));
     private final List<Transaction> receivedTransactions = new CopyOnWriteArrayList<>();
     private volatile Function<String, Response> responseById = _ -> Response.ofText(401, "");
+    private volatile int logFormat = 4;
     private HttpServer server;
     private String configOption;
 
@@ -57,7 +58,11 @@ class OriginStubTest {
         router.get(
                 "/v1/admin/log-format",
                 TrafficClass.OPERATIONS,
-                _ -> Response.ofJson(200, "{\"log_format\": 4}").toFuture());
+                _ -> Response.ofJson(200, "{\"log_format\": " + logFormat + "}").toFuture());
+        router.get(
+                "/v1/admin/redirects/{company}",
+                TrafficClass.OPERATIONS,
+                _ -> Response.ofJson(200, "{\"value\": \"sellers /{seller}\"}").toFuture());
         router.post(
                 "/v1/admin/new-reviews",
                 TrafficClass.OPERATIONS,
@@ -120,6 +125,15 @@ class OriginStubTest {
         Path edits = Files.writeString(directory.resolve("alias.jsonl"), RedirectTest.formatAlias("a.test", "b.test"));
 
         assertFails(CommandResult.runCommand("write", edits, configOption), "seller rules need log format 5");
+        assertThat(receivedTransactions).isEmpty();
+    }
+
+    @Test
+    void takedownThatKeepsSellerRulesIsNotSentBeforeLogFormat6() {
+        logFormat = 5;
+
+        assertFails(
+                CommandResult.runCommand("review", "takedown-company", "a.test", configOption), "marketplace remove");
         assertThat(receivedTransactions).isEmpty();
     }
 

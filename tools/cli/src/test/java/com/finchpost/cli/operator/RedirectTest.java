@@ -24,6 +24,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
 
 /** Aliases and sellers through the commands. Each test has its own companies. */
@@ -141,6 +143,53 @@ class RedirectTest {
     }
 
     @Test
+    void takedownsFollowTheSellersOfAnAlias() throws IOException {
+        String source = "former.test~acme";
+        String target = "current.test~acme";
+        writeEdit(Operation.ofPut(source, "review/removed", "text"), Operation.ofPut(source, "review/moved", "text"));
+        origin.runSuccessfully("review", "takedown", source, "removed");
+        writeEdit(Operation.ofPut(target, "review/moved", "text"));
+        Operation deletion = Operation.ofDelete(source, "review/moved");
+        Operation alias = Operation.ofPut("former.test", "redirect", "alias current.test");
+        Operation republication = Operation.ofPut(target, "review/removed", "text");
+        assertRefused("since a takedown", deletion, alias, republication);
+
+        writeEdit(deletion, alias);
+
+        assertRefused("since a takedown", republication);
+        assertRefused("refused", deletion);
+        assertThat(lookupIds(target)).containsExactly("moved");
+    }
+
+    /** The two hosts' hashes lie on either side of their sellers'. */
+    @ParameterizedTest
+    @ValueSource(strings = {"dumped1.test", "dumped2.test"})
+    void diffStopsAtASellerOfAnAlias(String host) throws IOException {
+        origin.runSuccessfully("alias", "add", host, "imported.test");
+
+        CommandResult result = origin.runCommand("diff", origin.writeFile(formatRecord(host + "~acme", "score", "1")));
+
+        assertFails(result, host + "~acme, whose host is an alias of imported.test");
+        assertThat(result.output()).isEmpty();
+    }
+
+    @Test
+    void marketplaceWithIneffectiveRulesCanBeTakenDown() throws IOException {
+        Path edit = origin.writeFile(formatEdit(
+                Operation.ofPut("legacy.test", "redirect", "sellers /a/{seller} /a/b/{seller}"),
+                Operation.ofPut("legacy.test", "score", "4"),
+                Operation.ofPut("legacy.test~acme", "score", "2")));
+        assertFails(origin.runCommand("write", edit), "is unreachable");
+        assertThat(origin.runSuccessfully("write", "--allow-any-value", edit))
+                .contains("are stored, but", "is unreachable");
+
+        origin.runSuccessfully("review", "takedown-company", "legacy.test");
+
+        assertThat(lookupScore("legacy.test")).isEqualTo("null");
+        assertThat(lookupScore("legacy.test/a/acme")).isEqualTo("\"2\"");
+    }
+
+    @Test
     void writerOfADigestIsToldTheNameOfThatLiteralId() throws IOException {
         String id = "ab".repeat(32);
         origin.runSuccessfully("marketplace", "set", "digest.test", "/{seller}");
@@ -212,6 +261,17 @@ class RedirectTest {
                 "expected 'alias COMPANY'",
                 "line 5: its seller's host is an alias on line 1",
                 "matches no URL");
+    }
+
+    private static void writeEdit(Operation... operations) throws IOException {
+        origin.runSuccessfully("write", "--allow-unordered-ids", origin.writeFile(formatEdit(operations)));
+    }
+
+    private static void assertRefused(String expectedText, Operation... operations) throws IOException {
+        CommandResult result = origin.runCommand(
+                "write", "--allow-unordered-ids", "--allow-missing", origin.writeFile(formatEdit(operations)));
+        assertThat(result.exitCode()).isOne();
+        assertThat(result.output()).contains(expectedText);
     }
 
     private static Path writeAliases(String alias, String target) throws IOException {

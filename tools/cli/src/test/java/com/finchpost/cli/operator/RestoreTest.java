@@ -193,6 +193,26 @@ class RestoreTest {
     }
 
     @Test
+    void marketplaceBecomesAnAliasOnlyOnceTheCompaniesFromAMirrorHaveNames() throws Exception {
+        runCommand("backup --output @backup" + ADMIN);
+        runCommand("marketplace set market.test /{seller}" + ADMIN);
+        runCommand("review add later.test --value=Fine." + ADMIN);
+        awaitMirror("first", parseVersion(runCommand("review add market.test~acme --value=Fine." + ADMIN)));
+        origin.stopNodes();
+        runCommand(CONFIRMED_RESTORE);
+        startRestoredOriginAndLookUp();
+        runCommand("marketplace remove market.test" + RESTORED_ADMIN);
+        String aliasCommand = "alias add market.test merger.test" + RESTORED_ADMIN;
+
+        OriginFixture.assertFails(executeCommand(aliasCommand), "seller of an alias");
+        runCommand("review takedown-company market.test~acme" + RESTORED_ADMIN);
+        OriginFixture.assertFails(executeCommand(aliasCommand), "without a name");
+        runCommand("review add later.test --value=Named." + RESTORED_ADMIN);
+
+        runCommand(aliasCommand);
+    }
+
+    @Test
     void putThatWasPlannedBeforeATakedownIsRefusedAfterARestoreFromAMirror() throws Exception {
         runCommand("backup --output @backup" + ADMIN);
         long plannedVersion = origin.nodes.get("origin").getStatus().signedVersion();

@@ -270,6 +270,17 @@ class RevertTest {
     }
 
     @Test
+    void takedownAtTheSellerOfAnAliasTargetStays() throws IOException {
+        writeAsOperator(
+                ofPut("market-a.test~acme", "review/1", "text"), ofPut("market-b.test~acme", "review/1", "copy"));
+        long firstVersion = writeAsWorker(formatEdit(
+                ofDelete("market-a.test~acme", "review/1"), ofPut("market-a.test", "redirect", "alias market-b.test")));
+        writeAsOperator(ofDelete("market-b.test~acme", "review/1"));
+
+        assertThat(revertWorker(firstVersion).output()).contains("redirect").doesNotContain("review/1");
+    }
+
+    @Test
     void refusedRepeatOfTheMistakeCanBeIgnored() throws IOException {
         writeAsOperator(ofPut("repeated.test", "review/a", "text"));
         String mistake = formatEdit(ofDelete("repeated.test", "review/a"));
