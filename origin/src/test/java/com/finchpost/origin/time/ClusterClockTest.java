@@ -1,6 +1,7 @@
 package com.finchpost.origin.time;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assertions.assertThrows;
 
 import com.finchpost.transport.RawClock;
 import java.time.Instant;
@@ -112,6 +113,17 @@ class ClusterClockTest {
             assertThat(clock.readMillis(THREE)).hasValue(getTrueMillis());
             assertThat(other.readMillis(THREE)).hasValue(getTrueMillis());
         }
+    }
+
+    /** Expected failure (docs/known-issues.md): until its next samples, the node's readings equal those before the pause. */
+    @Test
+    void resumedNodeSignsNoTimeFromBeforeItsPause() {
+        reportSkews(0, 0, 0);
+        assertThat(clock.readMillis(THREE)).isPresent();
+        elapsedMillis += TEN_MINUTES;
+        driftMillis -= TEN_MINUTES;
+        long upperBoundMillis = clock.readUpperBoundMillis(THREE).orElse(Long.MAX_VALUE);
+        assertThrows(AssertionError.class, () -> assertThat(upperBoundMillis).isGreaterThanOrEqualTo(getTrueMillis()));
     }
 
     @Test
