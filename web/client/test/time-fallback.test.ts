@@ -251,6 +251,44 @@ describe('without a signer, one liar passes no expired root', { concurrency: tru
     await assert.rejects(device.lookupShop(), /Date headers make the root 3\d\d s old/);
   });
 
+  it('beside 2 honest mirrors that refuse every request', async () => {
+    const device = new Device(-120_000, 3);
+    const { fleet } = device;
+    device.stopSigners();
+    device.forgeDate();
+    const { intercept } = fleet;
+    fleet.intercept = (request) =>
+      ['mirror-1', 'mirror-2'].includes(request.nodeId)
+        ? new Response(null, {
+            status: 429,
+            headers: { Date: new Date(Date.now() + EXPIRY_MS).toUTCString() },
+          })
+        : intercept(request);
+    fleet.timeOffsetMs = EXPIRY_MS;
+    await assert.rejects(device.lookupShop(), /Date headers make the root 3\d\d s old/);
+  });
+
+  it('beside a second liar and 3 honest mirrors, of which one responds last', async () => {
+    const device = new Device(-120_000, 5);
+    const { fleet } = device;
+    device.stopSigners();
+    device.forgeDate();
+    device.serveOnlyRoots();
+    const { intercept } = fleet;
+    fleet.intercept = async (request) => {
+      const response = await intercept(request);
+      if (request.nodeId === 'mirror-1')
+        response?.headers.set(
+          'Date',
+          new Date(Date.now() + EXPIRY_MS + device.clockErrorMs).toUTCString(),
+        );
+      if (request.nodeId === 'mirror-4') await setTimeout(300);
+      return response;
+    };
+    fleet.timeOffsetMs = EXPIRY_MS;
+    await assert.rejects(device.lookupShop(), /Date headers make the root 3\d\d s old/);
+  });
+
   it('beside one mirror whose root is later than the device clock', async () => {
     const device = new Device(-120_000, 2);
     device.stopSigners();

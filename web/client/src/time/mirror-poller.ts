@@ -26,12 +26,19 @@ interface Poll {
   readonly datesByOperator: Map<string, ServerDate>;
 }
 
+interface PollProgress {
+  /** Resolves when a quorum has responded, or with `drained`. Later responses still count. */
+  readonly ended: Promise<void>;
+  /** Resolves when no request is pending, or on timeout. */
+  readonly drained: Promise<unknown>;
+}
+
 /**
  * Collects the roots and `Date` headers of other operators' mirrors, so that the fallback does not
  * depend on the answering node alone. Concurrent answers share a poll.
  */
 export class MirrorPoller {
-  #lastPoll: (Poll & { readonly ended: Promise<void> }) | undefined;
+  #lastPoll: (Poll & PollProgress) | undefined;
   #lastEndedPoll: Poll | undefined;
 
   /** @param observeRoot receives each polled root, unverified */
@@ -45,21 +52,24 @@ export class MirrorPoller {
    * Returns one recent header per operator, among them `date` for the operator of `source`.
    *
    * @param preferredUrls the nodes to ask first, because they may still be connected
+   * @param isTied whether the quorum's headers decide nothing, so that the pending responses are awaited too
    */
   async collectDates(
     source: NodeEntry,
     date: ServerDate | undefined,
     preferredUrls: ReadonlySet<string>,
+    isTied: (dates: readonly ServerDate[]) => boolean,
   ): Promise<ServerDate[]> {
     const directory = this.resources.getDirectory();
     if (!this.#lastPoll || !this.#isRecent(this.#lastPoll, MAX_POLL_AGE_MS)) {
       const poll: Poll = { started: this.clock(), datesByOperator: new Map() };
       const mirrors = selectMirrors(directory, source, preferredUrls);
-      this.#lastPoll = { ...poll, ended: this.#runPoll(poll, directory, mirrors) };
+      this.#lastPoll = { ...poll, ...this.#startPoll(poll, directory, mirrors) };
     }
-    const { datesByOperator, ended } = this.#lastPoll;
+    const { datesByOperator, ended, drained } = this.#lastPoll;
     if (date) datesByOperator.set(directory.getOperator(source), date);
     await ended;
+    if (isTied([...datesByOperator.values()])) await drained;
     return [...datesByOperator.values()];
   }
 
@@ -76,31 +86,45 @@ export class MirrorPoller {
     return !haveClocksDiverged(started, now) && getElapsedMs(started, now) <= maxAgeMs;
   }
 
-  /** Ends when a quorum has responded, every request has ended, or on timeout. Later responses still count. */
-  async #runPoll(poll: Poll, directory: NodeDirectory, mirrors: NodeEntry[]): Promise<void> {
+  #startPoll(poll: Poll, directory: NodeDirectory, mirrors: NodeEntry[]): PollProgress {
     const quorumSize = Math.min(MAX_QUORUM_SIZE, Math.floor(mirrors.length / 2) + 1);
     const askMirror = async (mirror: NodeEntry) => {
-      const date = await this.#fetchDate(mirror).catch(() => undefined);
+      const date = await this.#fetchDate(mirror);
       if (date) poll.datesByOperator.set(directory.getOperator(mirror), date);
       return !!date;
     };
     const outcomes = mirrors.slice(0, FIRST_MIRROR_COUNT).map(askMirror);
-    if (!(await awaitWithTimeout(awaitSuccess(outcomes, quorumSize), HEDGE_DELAY_MS))) {
-      outcomes.push(...mirrors.slice(FIRST_MIRROR_COUNT).map(askMirror));
-      await awaitWithTimeout(awaitSuccess(outcomes, quorumSize), POLL_TIMEOUT_MS - HEDGE_DELAY_MS);
-    }
-    this.#lastEndedPoll = poll;
+    const awaitQuorum = async () => {
+      if (!(await awaitWithTimeout(awaitSuccess(outcomes, quorumSize), HEDGE_DELAY_MS))) {
+        outcomes.push(...mirrors.slice(FIRST_MIRROR_COUNT).map(askMirror));
+        await awaitWithTimeout(
+          awaitSuccess(outcomes, quorumSize),
+          POLL_TIMEOUT_MS - HEDGE_DELAY_MS,
+        );
+      }
+      this.#lastEndedPoll = poll;
+    };
+    const ended = awaitQuorum();
+    const responses = ended.then(() => Promise.all(outcomes));
+    return { ended, drained: awaitWithTimeout(responses, POLL_TIMEOUT_MS) };
   }
 
   async #fetchDate({ url }: NodeEntry): Promise<ServerDate | undefined> {
     const { fetch, closeSignal } = this.resources;
-    const connection = new NodeConnection(fetch, url, POLL_TIMEOUT_MS, closeSignal);
     const sent = this.clock();
-    const { body, dateMs } = await connection.fetchResponse('/v1/root', {}, MAX_NOTE_LENGTH);
-    const received = this.clock();
-    // The header counts even if the root is invalid or of another key epoch.
-    await this.observeRoot(body).catch(() => undefined);
-    return Number.isNaN(dateMs) ? undefined : { dateMs, sent, received };
+    let date: ServerDate | undefined;
+    const fetchAndRecordDate: FetchFunction = async (requestUrl, init) => {
+      const response = await fetch(requestUrl, init);
+      const dateMs = Date.parse(response.headers.get('Date') ?? '');
+      if (!Number.isNaN(dateMs)) date = { dateMs, sent, received: this.clock() };
+      return response;
+    };
+    // The header counts even if the root is missing, invalid or of another key epoch.
+    await new NodeConnection(fetchAndRecordDate, url, POLL_TIMEOUT_MS, closeSignal)
+      .fetchBody('/v1/root', {}, MAX_NOTE_LENGTH)
+      .then(this.observeRoot)
+      .catch(() => undefined);
+    return date;
   }
 }
 

@@ -336,6 +336,18 @@ function findMajorityDate(
   return samples[Math.floor((dates.length - 1) / 2)];
 }
 
+/** Whether `root` has expired by exactly half of `dates`. */
+export function areDatesTied(
+  dates: readonly ServerDate[],
+  root: RootTime,
+  now: ClockReading,
+): boolean {
+  const expiredDates = dates.filter(
+    (date) => !isFreshAt(root, computeSlewedUpperBound(convertDate(root, date), now)),
+  );
+  return 2 * expiredDates.length === dates.length;
+}
+
 function computeMajorityBound(majority: TimeSample | undefined, now: ClockReading): number {
   return majority ? computeSlewedUpperBound(majority, now) : 0;
 }

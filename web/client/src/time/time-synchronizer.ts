@@ -231,9 +231,10 @@ export class TimeSynchronizer {
       const [state, now] = this.#advanceState();
       return rules.findFallback(state, root, date, dates, minSource, now);
     };
+    const isTied = (dates: readonly ServerDate[]) => rules.areDatesTied(dates, root, this.clock());
     const verdict = findFallback([]);
     return rules.needsOperatorDates(verdict, root, this.clock())
-      ? findFallback(await this.#poller.collectDates(node, date, this.#askedUrls))
+      ? findFallback(await this.#poller.collectDates(node, date, this.#askedUrls, isTied))
       : verdict;
   }
 

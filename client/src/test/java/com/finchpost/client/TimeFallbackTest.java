@@ -261,6 +261,37 @@ class TimeFallbackTest {
     }
 
     @Test
+    void dateHeadersOfRefusalsRevealASlowClock() {
+        stopSigners();
+        confirmDeviceClock();
+        for (Node node : network.addMirrors("near", 2)) {
+            node.behavior = (_, _) -> {
+                String date = FakeNetwork.formatDate(System.currentTimeMillis() + elapsedMillis);
+                return CompletableFuture.completedFuture(new HttpResponse(429, Map.of("date", date), new byte[0]));
+            };
+        }
+        advanceTime(EXPIRY);
+        clock.stepWall(Duration.ofMinutes(-2));
+        assertLookupFails("Date headers make the root 3\\d\\d s old");
+    }
+
+    @Test
+    void pendingResponseBreaksATieWithTwoLiars() {
+        stopSigners();
+        confirmDeviceClock();
+        addRootOnlyMirrors(1, Duration.ofMinutes(-2).toMillis());
+        addRootOnlyMirrors(3, 0);
+        Node slow = network.mirrors.getLast();
+        Behavior immediate = slow.behavior;
+        slow.behavior = (path, response) -> immediate
+                .respond(path, response)
+                .thenApplyAsync(result -> result, CompletableFuture.delayedExecutor(300, TimeUnit.MILLISECONDS));
+        advanceTime(EXPIRY);
+        clock.stepWall(Duration.ofMinutes(-2));
+        assertLookupFails("Date headers make the root 3\\d\\d s old");
+    }
+
+    @Test
     void newerRootOfOneOtherMirrorRevealsASlowClock() {
         stopSigners();
         confirmDeviceClock();

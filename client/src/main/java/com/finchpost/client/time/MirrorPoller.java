@@ -23,8 +23,10 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Executor;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -73,8 +75,13 @@ final class MirrorPoller {
      * Returns one recent header per operator, among them {@code date} for the operator of {@code source}.
      *
      * @param preferredUrls the nodes to ask first, because they may still be connected
+     * @param isTied whether the quorum's headers decide nothing, so that the pending responses are awaited too
      */
-    List<ServerDate> collectDates(NodeAddress source, @Nullable ServerDate date, Set<String> preferredUrls)
+    List<ServerDate> collectDates(
+            NodeAddress source,
+            @Nullable ServerDate date,
+            Set<String> preferredUrls,
+            Predicate<List<ServerDate>> isTied)
             throws InterruptedException {
         NodeDirectory directory = directorySupplier.get();
         Poll poll = joinPoll(directory, source, preferredUrls);
@@ -82,6 +89,11 @@ final class MirrorPoller {
             poll.datesByOperator.put(getOperator(directory, source), date);
         }
         poll.ended.await();
+        List<ServerDate> dates = List.copyOf(poll.datesByOperator.values());
+        if (!isTied.test(dates)) {
+            return dates;
+        }
+        poll.drained.await();
         return List.copyOf(poll.datesByOperator.values());
     }
 
@@ -123,7 +135,11 @@ final class MirrorPoller {
         private final Map<String, ServerDate> datesByOperator = new ConcurrentHashMap<>();
         private final AtomicInteger dateCount = new AtomicInteger();
         private final AtomicInteger endedCount = new AtomicInteger();
+        private final Semaphore endedRequests = new Semaphore(0);
         private final CountDownLatch ended;
+
+        /** Opens when no request is pending, or on timeout. */
+        private final CountDownLatch drained = new CountDownLatch(1);
 
         Poll(ClockReading started, NodeDirectory directory, List<NodeAddress> mirrors) {
             this.started = started;
@@ -134,16 +150,22 @@ final class MirrorPoller {
 
         @Override
         public void run() {
+            long deadlineNanos = System.nanoTime() + POLL_TIMEOUT.toNanos();
             try {
+                int requestCount = Math.min(FIRST_MIRROR_COUNT, mirrors.size());
                 Iterables.limit(mirrors, FIRST_MIRROR_COUNT).forEach(this::startRequest);
                 if (!ended.await(HEDGE_DELAY_MILLIS, TimeUnit.MILLISECONDS)) {
+                    requestCount = mirrors.size();
                     Iterables.skip(mirrors, FIRST_MIRROR_COUNT).forEach(this::startRequest);
                     var _ = ended.await(POLL_TIMEOUT.toMillis() - HEDGE_DELAY_MILLIS, TimeUnit.MILLISECONDS);
                 }
+                ended.countDown();
+                var _ = endedRequests.tryAcquire(requestCount, deadlineNanos - System.nanoTime(), TimeUnit.NANOSECONDS);
             } catch (InterruptedException _) {
                 Thread.currentThread().interrupt();
             } finally {
                 ended.countDown();
+                drained.countDown();
             }
         }
 
@@ -152,10 +174,11 @@ final class MirrorPoller {
                 try {
                     askMirror(mirror);
                 } catch (AttemptException | VerificationException _) {
-                    // The header counts even if the root is invalid or of another key epoch.
+                    // The header counts even if the root is missing, invalid or of another key epoch.
                 } catch (InterruptedException _) {
                     Thread.currentThread().interrupt();
                 }
+                endedRequests.release();
                 int quorumSize = Math.min(MAX_QUORUM_SIZE, mirrors.size() / 2 + 1);
                 if (endedCount.incrementAndGet() == mirrors.size() || dateCount.get() >= quorumSize) {
                     ended.countDown();
@@ -169,10 +192,9 @@ final class MirrorPoller {
             HttpResponse response = fetcher.sendRequest(HttpRequest.get(mirror.url() + ReadPaths.ROOT)
                     .withMaxResponseBytes(SignedNote.MAX_BYTES)
                     .withTimeout(POLL_TIMEOUT));
-            byte[] body = NodeFetcher.requireBody(response);
             ServerDate date = ServerDate.parseHeader(response.getHeader("date"), sent, ClockReading.of(clock));
             try {
-                observer.observeRoot(SignedRoot.decode(body));
+                observer.observeRoot(SignedRoot.decode(NodeFetcher.requireBody(response)));
             } finally {
                 if (date != null) {
                     datesByOperator.put(getOperator(directory, mirror), date);

@@ -292,6 +292,14 @@ record TimeState(
                         .get((dates.size() - 1) / 2);
     }
 
+    /** Returns whether {@code root} has expired by exactly half of {@code dates}. */
+    static boolean areDatesTied(List<ServerDate> dates, RootTime root, ClockReading now) {
+        long expiredCount = dates.stream()
+                .filter(date -> !root.isFreshAt(date.toSample(root.keyEpoch()).computeSlewedUpperBound(now)))
+                .count();
+        return 2 * expiredCount == dates.size();
+    }
+
     private static long computeMajorityBound(@Nullable TimeSample majority, ClockReading now) {
         return majority == null ? 0 : majority.computeSlewedUpperBound(now);
     }

@@ -267,7 +267,11 @@ public final class TimeSynchronizer {
         if (!TimeState.needsOperatorDates(verdict, root, ClockReading.of(clock))) {
             return verdict;
         }
-        List<ServerDate> dates = poller.collectDates(pending.getNode(), date, Set.copyOf(askedUrls));
+        List<ServerDate> dates = poller.collectDates(
+                pending.getNode(),
+                date,
+                Set.copyOf(askedUrls),
+                received -> TimeState.areDatesTied(received, root, ClockReading.of(clock)));
         return bound.readState((state, now) -> state.findFallback(root, date, dates, minSource, now));
     }
 
