@@ -14,6 +14,7 @@ import com.finchpost.protocol.codec.Json;
 import com.finchpost.protocol.config.ClientConfig;
 import com.finchpost.protocol.directory.NodeAddress;
 import com.finchpost.protocol.rootlog.Checkpoint;
+import com.finchpost.protocol.rootlog.ForkProof;
 import com.finchpost.protocol.rootlog.WitnessPolicy;
 import com.finchpost.protocol.trust.TrustRoot;
 import com.finchpost.transport.AddressPolicy;
@@ -27,6 +28,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -111,53 +114,81 @@ public final class MonitorCommand extends PrintingCommand implements Callable<In
             throws IOException, InterruptedException, VerificationException {
         LogMonitor.Report report = monitor.runRound();
         long deadlineNanos = System.nanoTime() + SETTLE_TIMEOUT.toNanos();
+        long minMissingEntryCount = Long.MAX_VALUE;
         while (report.fork() == null) {
-            boolean isSettling = report.nodeCount() > 0 && !report.isSettled() && System.nanoTime() - deadlineNanos < 0;
-            if (!isSettling) {
-                printReport(report);
+            // Only a copy that gains on the nodes extends the deadline, so the wait is finite.
+            if (report.missingEntryCount() > 0 && report.missingEntryCount() < minMissingEntryCount) {
+                minMissingEntryCount = report.missingEntryCount();
+                printNotice("copying the log; " + report.missingEntryCount() + " entries remain");
+                deadlineNanos = System.nanoTime() + SETTLE_TIMEOUT.toNanos();
+                Thread.sleep(SETTLE_INTERVAL);
+            } else if (report.nodeCount() > 0 && !report.isSettled() && System.nanoTime() - deadlineNanos < 0) {
+                Thread.sleep(SETTLE_INTERVAL);
+            } else {
+                boolean isChecked = printReport(report);
                 if (runsOnce) {
-                    return report.checkpoint() == null || report.nodeCount() == 0 ? UNCHECKED_EXIT_CODE : 0;
+                    return isChecked ? 0 : UNCHECKED_EXIT_CODE;
                 }
+                minMissingEntryCount = Long.MAX_VALUE;
+                Thread.sleep(INTERVAL);
             }
-            Thread.sleep(isSettling ? SETTLE_INTERVAL : INTERVAL);
             report = monitor.runRound();
         }
-        getOutput().println("FORK: " + report.fork().verify(trustRoot));
-        try {
-            JsonFiles.writeFile(forkFile, report.fork());
-            if (evidenceFile != null) {
-                JsonFiles.writeFile(evidenceFile, report.fork());
-            }
-            getOutput()
-                    .printf(
-                            "Anyone can check the evidence: finchpost verify --config %s %s%n",
-                            configFile, requireNonNullElse(evidenceFile, forkFile));
-        } catch (IOException e) {
-            printNotice("cannot write the evidence, which follows: " + e);
-            getOutput().println(Json.encodeLine(report.fork()));
-        }
+        reportFork(report.fork(), trustRoot, forkFile);
         return FORK_EXIT_CODE;
     }
 
-    private void printReport(LogMonitor.Report report) {
+    /** Stores the evidence before printing, which can block. A file that cannot be written does not affect the other. */
+    private void reportFork(ForkProof fork, TrustRoot trustRoot, Path forkFile) throws VerificationException {
+        Path writtenFile = null;
+        List<String> failures = new ArrayList<>();
+        for (Path file : evidenceFile == null ? List.of(forkFile) : List.of(forkFile, evidenceFile)) {
+            try {
+                JsonFiles.writeFile(file, fork);
+                writtenFile = file;
+            } catch (IOException e) {
+                failures.add("cannot write the evidence to " + file + ", so it follows: " + e);
+            }
+        }
+        getOutput().println("FORK: " + fork.verify(trustRoot));
+        if (writtenFile != null) {
+            getOutput()
+                    .printf(
+                            "Anyone can check the evidence: finchpost verify --config %s %s%n",
+                            configFile, writtenFile);
+        }
+        if (!failures.isEmpty()) {
+            failures.forEach(this::printNotice);
+            getOutput().println(Json.encodeLine(fork));
+        }
+    }
+
+    /** Returns whether the log was compared with any node. */
+    private boolean printReport(LogMonitor.Report report) {
         Checkpoint checkpoint = report.checkpoint();
         if (report.nodeCount() == 0 || checkpoint == null) {
             printNotice(
                     report.nodeCount() == 0
                             ? "no node serves a root of this network"
                             : "no node serves the whole log; the network may run an earlier release");
-            return;
+            return false;
+        }
+        if (report.comparedNodeCount() == 0) {
+            report.warnings().forEach(warning -> printNotice("warning: " + warning));
+            printNotice("no node serves a checkpoint that the copy of the log covers");
+            return false;
         }
         getOutput()
                 .printf(
                         "Consistent: %s has %d entries, and agrees with %d nodes%n",
                         Checkpoint.formatLogName(checkpoint.networkId(), checkpoint.keyEpoch()),
                         checkpoint.size(),
-                        report.nodeCount());
+                        report.comparedNodeCount());
         report.warnings().forEach(warning -> printNotice("warning: " + warning));
         if (!report.isSettled()) {
-            printNotice("warning: a served root is not in the log yet");
+            printNotice("warning: a served root or checkpoint is not in the log yet");
         }
         checkOutput();
+        return true;
     }
 }
