@@ -10,4 +10,4 @@
 | Orders ignored `HTTPS_PROXY` | acme4j has an HTTP client of its own | That client gets the transport's proxy and credentials | `AcmeProxyTest` |
 | The status showed a failed renewal only two days before the expiry | It looked only at the certificate | The problem `certificate_order`, a metric and an alert | `DiagnosticsTest.failedCertificateOrderIsAProblem`, `alerts.test.yml` |
 
-**Cost.** After a long failure, the next order can come up to a day after the repair, unless `backoff.json` is deleted.
+**Cost.** After a long failure, the next order can come up to a day after the repair, unless `backoff.json` is deleted or [the expiry is near](acme-backoff-outlasts-certificate.md).

@@ -100,7 +100,7 @@ public final class HttpServer implements AutoCloseable {
         metrics.registerGauge(
                 "finchpost_certificate_order_failed",
                 "1 if the last ACME order failed.",
-                () -> findCertificateFailure().isPresent() ? 1 : 0);
+                () -> hasCertificateOrderFailed() ? 1 : 0);
         tls = createTls(config.tls(), acme, stateDirectory, metrics);
         admission =
                 new AdmissionController(DescriptorLimit.restrictConnections(config.limits()), monthlyTraffic, metrics);
@@ -206,9 +206,9 @@ public final class HttpServer implements AutoCloseable {
         return tls == null ? Optional.empty() : tls.getExpiry();
     }
 
-    /** Returns why the last ACME order failed. Reads the file system. */
-    public Optional<String> findCertificateFailure() {
-        return acme == null ? Optional.empty() : acme.findFailure();
+    /** Returns whether the last ACME order failed. Reads the file system. */
+    public boolean hasCertificateOrderFailed() {
+        return acme != null && acme.findFailure().isPresent();
     }
 
     /** Sets the value of {@link #NODE_ID_HEADER}. */

@@ -163,6 +163,29 @@ class AcmePolicyTest extends ServerFixture {
             throws Exception {
         windowStart = start.plus(Duration.ofDays(100));
         AcmeClient client = createClient("mirror.test", ageHours * 3600);
+        storeCertificate(client, lifetimeHours);
+
+        client.renewIfDue();
+
+        assertThat(orders).hasSize(isDue ? 1 : 0);
+        assertThat(client.findFailure().isPresent()).isEqualTo(isDue);
+    }
+
+    @Test
+    void failedRenewalIsRepeatedMoreOftenAsTheExpiryApproaches() throws Exception {
+        storeCertificate(createClient("mirror.test", 0), 160);
+        List<Integer> orderHours = new ArrayList<>();
+        for (int hour = 81; hour < 200; hour++) {
+            createClient("mirror.test", hour * 3600).renewIfDue();
+            if (orders.size() > orderHours.size()) {
+                orderHours.add(hour);
+            }
+        }
+
+        assertThat(orderHours).containsExactly(81, 82, 83, 84, 85, 89, 101, 125, 143, 152, 156, 158, 159, 160, 184);
+    }
+
+    private void storeCertificate(AcmeClient client, int lifetimeHours) throws Exception {
         KeyPair keys = KeyPairUtils.createKeyPair(2048);
         var name = new X500Name("CN=mirror.test");
         X509CertificateHolder certificate = new JcaX509v3CertificateBuilder(
@@ -182,11 +205,6 @@ class AcmePolicyTest extends ServerFixture {
         try (var writer = new JcaPEMWriter(Files.newBufferedWriter(client.getCertificateFile()))) {
             writer.writeObject(certificate);
         }
-
-        client.renewIfDue();
-
-        assertThat(orders).hasSize(isDue ? 1 : 0);
-        assertThat(client.findFailure().isPresent()).isEqualTo(isDue);
     }
 
     private AcmeClient createClient(String domain, int elapsedSeconds) {

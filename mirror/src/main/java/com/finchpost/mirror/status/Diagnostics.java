@@ -33,7 +33,7 @@ final class Diagnostics {
 
     static List<Problem> findProblems(
             MirrorStatus status,
-            @Nullable String certificateFailure,
+            boolean hasCertificateOrderFailed,
             @Nullable String enrolmentFailure,
             @Nullable String statusReason,
             @Nullable String forkAlert,
@@ -59,7 +59,7 @@ final class Diagnostics {
                     diskFailure + ".",
                     "Free space on that disk, or check the quota, permissions and hardware. No restart is needed.");
         }
-        diagnostics.checkCertificate(certificateFailure);
+        diagnostics.checkCertificate(hasCertificateOrderFailed);
         diagnostics.checkFreshness();
         if (status.storage().assigned()) {
             diagnostics.checkDirectoryEntry(statusReason == null ? "" : " The origin reports: " + statusReason + ".");
@@ -75,11 +75,12 @@ final class Diagnostics {
         return diagnostics.problems;
     }
 
-    private void checkCertificate(@Nullable String orderFailure) {
-        if (orderFailure != null) {
+    private void checkCertificate(boolean hasOrderFailed) {
+        if (hasOrderFailed) {
+            // The status is public, and the reason names the ACME server's URL and a local path.
             addProblem(
                     "certificate_order",
-                    "The last certificate order failed: " + orderFailure + ".",
+                    "The last certificate order failed. The mirror's log has the reason, and the time of the next order.",
                     "Check the challenge port's forwarding, the firewall and outbound HTTPS. The mirror retries by itself.");
         }
         Long expiryMillis = status.certificateExpiryMillis();

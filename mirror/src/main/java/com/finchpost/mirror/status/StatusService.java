@@ -136,7 +136,7 @@ public final class StatusService {
                 List.of());
         return status.withProblems(Diagnostics.findProblems(
                 status,
-                server.findCertificateFailure().orElse(null),
+                server.hasCertificateOrderFailed(),
                 enroller.getLastFailure(),
                 enroller.getStatusReason(),
                 replica.getForkDetector().getAlert(),

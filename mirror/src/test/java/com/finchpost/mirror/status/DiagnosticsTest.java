@@ -16,7 +16,7 @@ class DiagnosticsTest {
     private static final long NOW_MILLIS = 1_000_000;
 
     private String originFailure;
-    private String certificateFailure;
+    private boolean hasCertificateOrderFailed;
     private String statusReason;
 
     @Test
@@ -31,10 +31,10 @@ class DiagnosticsTest {
 
     @Test
     void failedCertificateOrderIsAProblem() {
-        certificateFailure = "too many orders";
+        hasCertificateOrderFailed = true;
 
         assertThat(formatPage(true, createEntry(Status.ONLINE, List.of(0)), 2_000))
-                .contains("certificate order failed: too many orders");
+                .contains("certificate order failed. The mirror", "log has the reason");
     }
 
     @Test
@@ -149,6 +149,6 @@ class DiagnosticsTest {
                 null,
                 List.of());
         return StatusFormatter.formatPage(status.withProblems(
-                Diagnostics.findProblems(status, certificateFailure, null, statusReason, null, null, false)));
+                Diagnostics.findProblems(status, hasCertificateOrderFailed, null, statusReason, null, null, false)));
     }
 }

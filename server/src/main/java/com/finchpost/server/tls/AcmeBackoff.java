@@ -10,6 +10,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 import org.shredzone.acme4j.exception.AcmeRateLimitedException;
 
 /**
@@ -18,6 +19,7 @@ import org.shredzone.acme4j.exception.AcmeRateLimitedException;
  */
 final class AcmeBackoff {
     private static final int FORMAT = 1;
+    private static final Duration HOURLY_DELAY = Duration.ofMinutes(59);
 
     /**
      * At most four orders in any hour, where Let's Encrypt allows five failed validations. It pauses a name whose failures
@@ -27,7 +29,7 @@ final class AcmeBackoff {
             Duration.ofMinutes(1),
             Duration.ofMinutes(4),
             Duration.ofMinutes(16),
-            Duration.ofMinutes(59),
+            HOURLY_DELAY,
             Duration.ofHours(4),
             Duration.ofHours(12),
             Duration.ofDays(1));
@@ -64,10 +66,21 @@ final class AcmeBackoff {
         return readFailure().map(this::describeFailure);
     }
 
-    /** Starts the next delay, and returns the exception to report. */
-    IOException recordFailure(String reason, Exception cause) throws IOException {
+    /**
+     * Starts the next delay, and returns the exception to report.
+     *
+     * @param expiry that of the certificate in use. Until then a delay is at most half of the remaining time, or {@link
+     *     #HOURLY_DELAY} if that is longer, so that a renewal succeeds in time once the cause has ended
+     */
+    IOException recordFailure(String reason, Exception cause, @Nullable Instant expiry) throws IOException {
         int count = readFailure().map(Failure::count).orElse(0) + 1;
-        Instant retryTime = clock.instant().plus(DELAYS.get(Math.clamp(count, 1, DELAYS.size()) - 1));
+        Instant now = clock.instant();
+        Duration delay = DELAYS.get(Math.clamp(count, 1, DELAYS.size()) - 1);
+        if (expiry != null && now.isBefore(expiry)) {
+            delay = Comparators.min(
+                    delay, Comparators.max(HOURLY_DELAY, now.until(expiry).dividedBy(2)));
+        }
+        Instant retryTime = now.plus(delay);
         if (cause instanceof AcmeRateLimitedException limit) {
             retryTime = Comparators.max(retryTime, limit.getRetryAfter().orElse(retryTime));
         }

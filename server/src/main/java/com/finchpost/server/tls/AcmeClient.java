@@ -216,7 +216,8 @@ public final class AcmeClient {
             throw backoff.recordFailure(
                     "cannot get a certificate for %s from %s: %s"
                             .formatted(config.domains(), config.directoryUrl(), e.getMessage()),
-                    e);
+                    e,
+                    replaced == null ? null : replaced.getNotAfter().toInstant());
         } catch (InterruptedException e) {
             Thread.currentThread().interrupt();
             throw new IOException("the certificate order was interrupted", e);
