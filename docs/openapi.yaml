@@ -221,7 +221,7 @@ paths:
       responses:
         '200':
           description: The mirror's entry
-          headers: {finchpost-status-reason: {description: The reason for the entry's status, schema: {type: string}}}
+          headers: {finchpost-status-reason: {description: The reason for the entry's status without the origin's addresses, schema: {type: string}}}
           content: {application/json: {schema: {$ref: '#/components/schemas/DirectoryEntry'}}}
         4XX: {$ref: '#/components/responses/Refused'}
         5XX: {$ref: '#/components/responses/Unavailable'}

@@ -75,6 +75,7 @@ class DirectoryTest {
     private volatile Function<byte[], Response> mirrorBehavior = Response::ofBinary;
 
     private volatile Supplier<Response> forkEvidenceResponse = Response::ofNoContent;
+    private volatile Response statusResponse = Response.ofText(404, "hidden");
     private volatile boolean refusesConnections;
     private volatile String relayedNode = NODE;
 
@@ -265,6 +266,43 @@ class DirectoryTest {
                             mirror -> !mirror.statusReason().equals("not audited yet"));
             assertThat(audited.entry().status()).isEqualTo(Status.OFFLINE);
             assertThat(audited.statusReason()).contains("served by node 'origin-0'");
+        }
+    }
+
+    @Test
+    void aliasIsRememberedUntilAnAuditPasses() throws Exception {
+        statusResponse = Response.ofJson(200, "{\"id\": \"other\"}");
+        try (OriginCluster cluster = OriginCluster.start(directory, 1);
+                HttpServer mirror = startMirror(cluster)) {
+            enrolMirror(cluster, mirror);
+            waitForReason(cluster, "served by node 'other'");
+
+            mirrorBehavior = _ -> Response.ofText(404, "no route");
+            assertThat(waitForReason(cluster, "status 404").hasAliasUrl()).isTrue();
+            mirrorBehavior = _ -> Response.ofText(410, "gone");
+            assertThat(waitForReason(cluster, "status 410").statusReason())
+                    .startsWith(MirrorRecord.ALIAS_REASON_PREFIX)
+                    .doesNotContain("status 404");
+
+            statusResponse = Response.ofJson(200, "{\"id\": \"mirror\"}");
+            mirrorBehavior = Response::ofBinary;
+            assertThat(waitForReason(cluster, "audit passed").hasAliasUrl()).isFalse();
+        }
+    }
+
+    @Test
+    void onlyTheOperatorSeesTheWholeTransportError() throws Exception {
+        refusesConnections = true;
+        try (OriginCluster cluster = OriginCluster.start(directory, 1);
+                HttpServer mirror = startMirror(cluster)) {
+            enrolMirror(cluster, mirror);
+            assertThat(waitForReason(cluster, "unreachable").statusReason()).contains("127.0.0.1");
+
+            MirrorStatement statement = createStatement(mirrorKey, "mirror", mirror.getLocalUrl(), "europe", 1);
+            assertThat(sendStatement(cluster, statement, mirrorKey, null)
+                            .getHeader(EnrolmentRequest.STATUS_REASON_HEADER))
+                    .startsWith("unreachable")
+                    .doesNotContain("127.0.0.1");
         }
     }
 
@@ -721,6 +759,7 @@ class DirectoryTest {
                                                 .body())));
         server.getRouter()
                 .get(ForkEvidence.PATH, TrafficClass.SYNC, Handler.ofImmediate(_ -> forkEvidenceResponse.get()));
+        server.getRouter().get("/v1/status", TrafficClass.OPERATIONS, Handler.ofImmediate(_ -> statusResponse));
         server.start();
         return server;
     }
@@ -747,6 +786,13 @@ class DirectoryTest {
                 "unused",
                 EnrolmentRequest.sign(statement, OriginCluster.NETWORK_ID, signer, invitationSecret)
                         .encode());
+    }
+
+    private static MirrorRecord waitForReason(OriginCluster cluster, String expectedText) {
+        return await().atMost(TIMEOUT)
+                .until(
+                        () -> cluster.admin.fetchOverview().mirrors().getFirst(),
+                        mirror -> mirror.statusReason().contains(expectedText));
     }
 
     private static void awaitStatus(OriginCluster cluster, Status... expected) {

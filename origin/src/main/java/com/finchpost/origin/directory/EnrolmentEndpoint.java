@@ -132,7 +132,7 @@ public final class EnrolmentEndpoint {
 
     private static Response createResponse(MirrorRecord mirror) {
         return JsonBodies.createResponse(mirror.entry())
-                .withHeader(EnrolmentRequest.STATUS_REASON_HEADER, mirror.statusReason());
+                .withHeader(EnrolmentRequest.STATUS_REASON_HEADER, PublicReason.redactReason(mirror.statusReason()));
     }
 
     private RegisterMirror createCommand(

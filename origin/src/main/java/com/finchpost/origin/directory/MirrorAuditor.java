@@ -53,6 +53,7 @@ import org.slf4j.LoggerFactory;
 public final class MirrorAuditor {
     private static final int FAILURES_UNTIL_OFFLINE = 3;
     private static final int REFERENCE_MIRROR_COUNT = 8;
+    private static final String LATER_FAILURE_SEPARATOR = "; a later audit failed: ";
     private static final Logger LOG = LoggerFactory.getLogger(MirrorAuditor.class);
 
     /** Bounds the changes of leader while no node can audit. */
@@ -309,13 +310,31 @@ public final class MirrorAuditor {
                     // First, so that another result of this round for the same mirror overrides it.
                     changes.addFirst(createRetryResult(mirror.entry(), schedule.failureCount, dueMillis));
                 }
-            } else if (result.status() != mirror.entry().status()
-                    || AuditRetry.parseReason(mirror.statusReason()).isPresent()
-                    || isReasonOutdated(mirror, result)) {
-                changes.add(result);
+            } else {
+                AuditResult change = retainAliasReason(mirror, result);
+                if (change.status() != mirror.entry().status()
+                        || AuditRetry.parseReason(mirror.statusReason()).isPresent()
+                        || isReasonOutdated(mirror, change)) {
+                    changes.add(change);
+                }
             }
         }
         return changes;
+    }
+
+    /** A failed audit does not disprove an alias, and {@link MirrorRecord#hasAliasUrl} keeps one from clients. */
+    private static AuditResult retainAliasReason(MirrorRecord mirror, AuditResult result) {
+        if (!mirror.hasAliasUrl()
+                || result.status() != DirectoryEntry.Status.OFFLINE
+                || result.reason().startsWith(MirrorRecord.ALIAS_REASON_PREFIX)) {
+            return result;
+        }
+        String aliasReason = mirror.statusReason().split(LATER_FAILURE_SEPARATOR, 2)[0];
+        return new AuditResult(
+                result.mirrorId(),
+                result.url(),
+                result.status(),
+                aliasReason + LATER_FAILURE_SEPARATOR + result.reason());
     }
 
     /** An offline mirror's reason is its current cause. An online mirror's changes only with its IP versions. */
