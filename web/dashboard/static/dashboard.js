@@ -285,11 +285,17 @@ function formatShare(share) {
 function renderLookups({ lookups, unmeasured_node_count: unmeasuredCount = 0 }) {
   const { per_second, p50_millis, p99_millis, shed_share, local_share, origin_share } =
     lookups ?? {};
+  const shedText = `${formatShare(shed_share)} shed`;
   if (unmeasuredCount > 0) {
     const lowerBound = per_second ? `≥ ${formatNumber(per_second, '/s')}` : '–';
-    renderFigure('lookups', lowerBound, `Nodes not measured yet: ${formatNumber(unmeasuredCount)}`);
+    const unmeasuredText = `Nodes not measured yet: ${formatNumber(unmeasuredCount)}`;
+    renderFigure(
+      'lookups',
+      lowerBound,
+      per_second ? `${shedText}. ${unmeasuredText}` : unmeasuredText,
+    );
   } else {
-    renderFigure('lookups', formatNumber(per_second ?? 0, '/s'), `${formatShare(shed_share)} shed`);
+    renderFigure('lookups', formatNumber(per_second ?? 0, '/s'), shedText);
   }
   renderFigure(
     'latency',

@@ -322,6 +322,7 @@ describe('monitoring pages in Chromium', () => {
       },
     });
     await waitForText(page, '#lookups strong', /^≥ 12\/s$/);
+    await waitForText(page, '#lookups', /% shed\. Nodes not measured yet: 2/);
     await waitForText(page, '#alerts .warning', /clock .* is behind/);
   });
 
