@@ -1,4 +1,6 @@
-# What the fixes of 0.6.0 cost on the write and lookup paths
+# What fixes cost on the write and lookup paths
+
+## The fixes of 0.6.0
 
 Release 0.5.0 and the fixed code ran alternately, three times each, on an otherwise idle machine with 32 cores. The fixes were measured together, not singly.
 
