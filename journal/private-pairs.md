@@ -13,8 +13,8 @@ So it may use both as relays of dead gateways, or both as gateways of lying rela
 | Roles that expire 5 s after their last attempt | Built first. Any slow search changed roles, although other pairs were left |
 | **Roles that expire only when the search is stuck** | Chosen |
 
-**The rule.** An attempt without a permitted pair is deferred: nothing is sent, and the policy records nothing about the node but a delay of one round. A relay repeats a failed pair until it has failed three times, or been silent twice.
-After that it pauses if an untried pair is waiting for a role. A role ends when it has been unused for 5 s, the search has started no new pair for 5 s, and the policy returns to a relay that was deferred before.
+**The rule.** An attempt without a permitted pair is deferred: nothing is sent, and the policy records nothing about the node but a delay of one round. A relay repeats a failed pair until the search has had [three failures](bugs/paused-gateway-stalls-small-network.md), or the relay has been silent twice.
+After that it pauses if an untried pair is waiting for a role. A role ends when it has been unused for 5 s, the search has started no new pair for 5 s, [no available relay has an untried, permitted gateway](bugs/backoff-changes-private-roles.md), and the policy returns to a relay that was deferred before.
 
 A first version stopped counting a relay as waiting when its attempt began. Another relay of the same round then renewed its roles every time, and a test failed after 60 s.
 

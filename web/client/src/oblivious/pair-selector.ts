@@ -3,8 +3,8 @@ import type { Gateway, RelayEntry } from './gateway-cache.js';
 
 /** A role expires this long after both its last attempt and the search's last new pair. Longer than a relay's timeout. */
 const ROLE_TIMEOUT_MS = 5_000;
-/** Up to this many failures of a relay, repeating one of its pairs comes before any change of roles. */
-const MAX_RELAY_FAILURE_COUNT = 3;
+/** Up to this many failures of a search, repeating a pair comes before any change of roles. */
+const MAX_FAILURE_COUNT = 3;
 /** After this many consecutive attempts without a response, a relay's untried gateways no longer count. */
 const MAX_SILENT_COUNT = 2;
 
@@ -23,6 +23,8 @@ class RelayState {
   readonly failedGatewayUrls: string[] = [];
   silentCount = 0;
   wasDeferred = false;
+  /** Whether it has responded to its last request, without a `Retry-After` above `ROLE_TIMEOUT_MS`. */
+  isAvailable = false;
 
   countFailures(gateway: Gateway): number {
     return this.failedGatewayUrls.filter((url) => url === gateway.url).length;
@@ -49,6 +51,7 @@ export class PairSelector {
   readonly #blockedUrls = new Set<string>();
   /** Until when the search counts as progressing, because it has started a new pair. */
   #progressEndMs = -Infinity;
+  #failureCount = 0;
 
   /**
    * Starts an attempt.
@@ -56,7 +59,11 @@ export class PairSelector {
    * @throws DeferralError if the relay's `operator`, undefined if unknown, is a gateway
    */
   checkRelay(relayUrl: string, operator: string | undefined, nowMs: number): void {
-    if (this.#getRelay(relayUrl).wasDeferred && nowMs >= this.#progressEndMs) {
+    if (
+      this.#getRelay(relayUrl).wasDeferred &&
+      nowMs >= this.#progressEndMs &&
+      !this.#hasUntriedPair()
+    ) {
       for (const [holder, { pendingCount, expiryMs }] of this.#leasesByOperator)
         if (pendingCount === 0 && nowMs >= expiryMs) this.#leasesByOperator.delete(holder);
     }
@@ -65,9 +72,10 @@ export class PairSelector {
       throw this.#deferRelay(relayUrl);
   }
 
-  /** Stops the other relays from pausing for this one, which no longer waits for a role. */
-  unblockRelay(relayUrl: string): void {
+  /** Precedes a request for the relay's gateways. Unless `putSignedEntry` follows, no other relay waits for this one. */
+  startDirectoryRead(relayUrl: string): void {
     this.#blockedUrls.delete(relayUrl);
+    this.#getRelay(relayUrl).isAvailable = false;
   }
 
   /**
@@ -83,19 +91,20 @@ export class PairSelector {
   ): Gateway {
     const relay = this.#getRelay(entry.relayUrl);
     relay.entry = entry;
-    this.unblockRelay(entry.relayUrl);
+    this.#blockedUrls.delete(entry.relayUrl);
     this.checkRelay(entry.relayUrl, entry.operator, nowMs);
     const permitted = entry.gateways.filter(({ operator }) => !this.#hasRole(operator, 'relay'));
     const minFailureCount = Math.min(...permitted.map((gateway) => relay.countFailures(gateway)));
     const isExhausted =
       relay.silentCount >= MAX_SILENT_COUNT ||
-      (minFailureCount > 0 && relay.failedGatewayUrls.length >= MAX_RELAY_FAILURE_COUNT);
+      (minFailureCount > 0 && this.#failureCount >= MAX_FAILURE_COUNT);
     const yieldsRoles = isExhausted && (relay.hasUntriedGateway() || this.#blockedUrls.size > 0);
     if (permitted.length === 0 || yieldsRoles) throw this.#deferRelay(entry.relayUrl);
     const gateway = selector(
       permitted.filter((candidate) => relay.countFailures(candidate) === minFailureCount),
     );
     if (minFailureCount === 0) this.#progressEndMs = nowMs + ROLE_TIMEOUT_MS;
+    relay.isAvailable = false;
     this.#getLease(entry.operator, 'relay').pendingCount++;
     this.#getLease(gateway.operator, 'gateway').pendingCount++;
     this.#gatewayOperatorsByUrl.set(gateway.url, gateway.operator);
@@ -113,10 +122,17 @@ export class PairSelector {
   }
 
   /** @returns whether the relay has a gateway that has not failed with it */
-  recordFailure(entry: RelayEntry, gateway: Gateway, hasResponded: boolean): boolean {
+  recordFailure(
+    entry: RelayEntry,
+    gateway: Gateway,
+    hasResponded: boolean,
+    retryAfterMs: number,
+  ): boolean {
     const relay = this.#getRelay(entry.relayUrl);
     relay.failedGatewayUrls.push(gateway.url);
     relay.silentCount = hasResponded ? 0 : relay.silentCount + 1;
+    relay.isAvailable = hasResponded && retryAfterMs <= ROLE_TIMEOUT_MS;
+    this.#failureCount++;
     return relay.hasUntriedGateway();
   }
 
@@ -126,7 +142,9 @@ export class PairSelector {
   }
 
   putSignedEntry(entry: RelayEntry): void {
-    this.#getRelay(entry.relayUrl).signedEntry = entry;
+    const relay = this.#getRelay(entry.relayUrl);
+    relay.signedEntry = entry;
+    relay.isAvailable = true;
   }
 
   /** Counts the relays that have failed with a gateway, or have been asked for their gateways without a result. */
@@ -134,6 +152,21 @@ export class PairSelector {
     return [...this.#relaysByUrl].filter(([url, { entry, failedGatewayUrls }]) =>
       entry ? failedGatewayUrls.length > 0 : !this.#blockedUrls.has(url),
     ).length;
+  }
+
+  /** Whether an available relay has an untried, permitted gateway. A pause is then only the policy's backoff. */
+  #hasUntriedPair(): boolean {
+    return [...this.#relaysByUrl.values()].some(
+      (relay) =>
+        relay.isAvailable &&
+        relay.hasUntriedGateway() &&
+        relay.entry &&
+        !this.#hasRole(relay.entry.operator, 'gateway') &&
+        relay.entry.gateways.some(
+          (gateway) =>
+            relay.countFailures(gateway) === 0 && !this.#hasRole(gateway.operator, 'relay'),
+        ),
+    );
   }
 
   #deferRelay(relayUrl: string): DeferralError {

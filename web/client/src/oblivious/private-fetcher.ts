@@ -109,7 +109,13 @@ export class PrivateFetcher {
       return await this.#fetchAnswer(context, attempt, entry, gateway, scope);
     } catch (error) {
       if (error instanceof ClockError) throw error;
-      const hasUntriedGateway = pairs.recordFailure(entry, gateway, scope.isPairSpecific);
+      const retryAfterMs = isAttemptError(error) ? classifyFailure(error).retryAfterMillis : 0;
+      const hasUntriedGateway = pairs.recordFailure(
+        entry,
+        gateway,
+        scope.isPairSpecific,
+        retryAfterMs,
+      );
       if (!isAttemptError(error) || attempt.connection.isCancelled) throw error;
       this.#recordFailure(entry, gateway, error, hasUntriedGateway);
       const failure = classifyFailure(error);
@@ -177,7 +183,7 @@ export class PrivateFetcher {
       ? pairs.findSignedEntry(relay.url)
       : findConfiguredGateways(relay, getDirectory(), configuredGateways, day, keyEpoch);
     if (!entry || BigInt(entry.keyEpoch) < keyEpoch) {
-      pairs.unblockRelay(relay.url);
+      pairs.startDirectoryRead(relay.url);
       entry = await this.#readGateways(context, attempt, day);
       pairs.putSignedEntry(entry);
     }

@@ -26,8 +26,8 @@ public final class PairSelector {
     /** A role expires this long after both its last attempt and the search's last new pair. Longer than a relay's timeout. */
     static final long ROLE_TIMEOUT_MILLIS = 5_000;
 
-    /** Up to this many failures of a relay, repeating one of its pairs comes before any change of roles. */
-    static final int MAX_RELAY_FAILURE_COUNT = 3;
+    /** Up to this many failures of a search, repeating a pair comes before any change of roles. */
+    static final int MAX_FAILURE_COUNT = 3;
 
     /** After this many consecutive attempts without a response, a relay's untried gateways no longer count. */
     private static final int MAX_SILENT_COUNT = 2;
@@ -59,6 +59,9 @@ public final class PairSelector {
         int silentCount;
         boolean wasDeferred;
 
+        /** Whether it has responded to its last request, without a {@code Retry-After} above the role timeout. */
+        boolean isAvailable;
+
         int countFailures(Gateway gateway) {
             return failedGatewayUrls.count(gateway.address().url());
         }
@@ -79,9 +82,11 @@ public final class PairSelector {
     /** Until when the search counts as progressing, because it has started a new pair. */
     private long progressEndMillis = Long.MIN_VALUE;
 
+    private int failureCount;
+
     /** Starts an attempt. Throws a deferral if the relay's {@code operator}, null if unknown, is a gateway. */
     synchronized void checkRelay(String relayUrl, @Nullable String operator, long nowMillis) throws AttemptException {
-        if (getRelay(relayUrl).wasDeferred && nowMillis >= progressEndMillis) {
+        if (getRelay(relayUrl).wasDeferred && nowMillis >= progressEndMillis && !hasUntriedPair()) {
             leasesByOperator.values().removeIf(lease -> lease.pendingCount == 0 && nowMillis >= lease.expiryMillis);
         }
         String knownOperator = operator != null ? operator : gatewayOperatorsByUrl.get(relayUrl);
@@ -90,9 +95,10 @@ public final class PairSelector {
         }
     }
 
-    /** Stops the other relays from pausing for this one, which no longer waits for a role. */
-    synchronized void unblockRelay(String relayUrl) {
+    /** Precedes a request for the relay's gateways. Unless {@link #putSignedEntry} follows, no other relay waits for this one. */
+    synchronized void startDirectoryRead(String relayUrl) {
         blockedUrls.remove(relayUrl);
+        getRelay(relayUrl).isAvailable = false;
     }
 
     /**
@@ -104,15 +110,15 @@ public final class PairSelector {
             throws AttemptException {
         RelayState relay = getRelay(entry.relayUrl());
         relay.entry = entry;
-        unblockRelay(entry.relayUrl());
+        blockedUrls.remove(entry.relayUrl());
         checkRelay(entry.relayUrl(), entry.operator(), nowMillis);
         List<Gateway> permitted = entry.gateways().stream()
                 .filter(gateway -> !hasRole(gateway.operator(), Role.RELAY))
                 .toList();
         int minFailureCount =
                 permitted.stream().mapToInt(relay::countFailures).min().orElse(0);
-        boolean isExhausted = relay.silentCount >= MAX_SILENT_COUNT
-                || (minFailureCount > 0 && relay.failedGatewayUrls.size() >= MAX_RELAY_FAILURE_COUNT);
+        boolean isExhausted =
+                relay.silentCount >= MAX_SILENT_COUNT || (minFailureCount > 0 && failureCount >= MAX_FAILURE_COUNT);
         boolean yieldsRoles = isExhausted && (relay.hasUntriedGateway() || !blockedUrls.isEmpty());
         if (permitted.isEmpty() || yieldsRoles) {
             throw deferRelay(entry.relayUrl());
@@ -124,6 +130,7 @@ public final class PairSelector {
         if (minFailureCount == 0) {
             progressEndMillis = nowMillis + ROLE_TIMEOUT_MILLIS;
         }
+        relay.isAvailable = false;
         acquireLease(entry.operator(), Role.RELAY);
         acquireLease(gateway.operator(), Role.GATEWAY);
         gatewayOperatorsByUrl.put(gateway.address().url(), gateway.operator());
@@ -139,10 +146,12 @@ public final class PairSelector {
     }
 
     /** Returns whether the relay has a gateway that has not failed with it. */
-    synchronized boolean recordFailure(RelayEntry entry, Gateway gateway, boolean hasResponded) {
+    synchronized boolean recordFailure(RelayEntry entry, Gateway gateway, boolean hasResponded, long retryAfterMillis) {
         RelayState relay = getRelay(entry.relayUrl());
         relay.failedGatewayUrls.add(gateway.address().url());
         relay.silentCount = hasResponded ? 0 : relay.silentCount + 1;
+        relay.isAvailable = hasResponded && retryAfterMillis <= ROLE_TIMEOUT_MILLIS;
+        failureCount++;
         return relay.hasUntriedGateway();
     }
 
@@ -152,7 +161,9 @@ public final class PairSelector {
     }
 
     synchronized void putSignedEntry(RelayEntry entry) {
-        getRelay(entry.relayUrl()).signedEntry = entry;
+        RelayState relay = getRelay(entry.relayUrl());
+        relay.signedEntry = entry;
+        relay.isAvailable = true;
     }
 
     /** Counts the relays that have failed with a gateway, or have been asked for their gateways without a result. */
@@ -162,6 +173,18 @@ public final class PairSelector {
                         ? !blockedUrls.contains(relay.getKey())
                         : !relay.getValue().failedGatewayUrls.isEmpty())
                 .count();
+    }
+
+    /** Whether an available relay has an untried, permitted gateway. A pause is then only the policy's backoff. */
+    private boolean hasUntriedPair() {
+        return relaysByUrl.values().stream()
+                .anyMatch(relay -> relay.isAvailable
+                        && relay.hasUntriedGateway()
+                        && relay.entry != null
+                        && !hasRole(relay.entry.operator(), Role.GATEWAY)
+                        && relay.entry.gateways().stream()
+                                .anyMatch(gateway ->
+                                        relay.countFailures(gateway) == 0 && !hasRole(gateway.operator(), Role.RELAY)));
     }
 
     private AttemptException deferRelay(String relayUrl) {

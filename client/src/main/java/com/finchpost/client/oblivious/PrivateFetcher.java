@@ -108,13 +108,14 @@ public final class PrivateFetcher {
             return acceptor.acceptAnswer(
                     time.fetchAnswer(relay, () -> fetchAnswer(attempt, gateway, lookup, isPairSpecific)));
         } catch (InterruptedException e) {
-            var _ = pairs.recordFailure(entry, gateway, isPairSpecific.get());
+            var _ = pairs.recordFailure(entry, gateway, isPairSpecific.get(), 0);
             throw e;
         } catch (AttemptException e) {
             if (e.isClockFailure()) {
                 throw e;
             }
-            boolean hasUntriedGateway = pairs.recordFailure(entry, gateway, isPairSpecific.get());
+            boolean hasUntriedGateway = pairs.recordFailure(
+                    entry, gateway, isPairSpecific.get(), e.getFailure().retryAfterMillis());
             recordFailure(relay, entry, gateway, e, hasUntriedGateway);
             Kind kind = e.getFailure().kind();
             if (hasUntriedGateway && isPairSpecific.get() && (kind == Kind.UNREACHABLE || kind == Kind.REJECTED)) {
@@ -174,7 +175,7 @@ public final class PrivateFetcher {
                 ? pairs.findSignedEntry(relay.url())
                 : GatewayReader.findConfiguredGateways(relay, nodes, configuredGateways, day, keyEpoch);
         if (entry == null || entry.keyEpoch() < keyEpoch) {
-            pairs.unblockRelay(relay.url());
+            pairs.startDirectoryRead(relay.url());
             entry = GatewayReader.readGateways(attempt, nodes, time, day);
             pairs.putSignedEntry(entry);
         }

@@ -15,6 +15,8 @@ import java.util.Random;
 import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class PairSelectorTest {
     private final PairSelector pairs = new PairSelector();
@@ -39,7 +41,7 @@ class PairSelectorTest {
     void failedPairIsRepeatedBeforeTheRolesChange() throws AttemptException {
         RelayEntry first = createEntry(0, 2);
         RelayEntry second = createEntry(1, 2);
-        for (int count = 0; count < PairSelector.MAX_RELAY_FAILURE_COUNT; count++) {
+        for (int count = 0; count < PairSelector.MAX_FAILURE_COUNT; count++) {
             var _ = failAttempt(pairs, first, 0);
             assertThatThrownBy(() -> failAttempt(pairs, second, 0)).isInstanceOf(AttemptException.class);
         }
@@ -63,10 +65,51 @@ class PairSelectorTest {
     }
 
     @Test
+    void rolesDoNotExpireDuringABackoffWhileAPermittedPairIsUntried() throws AttemptException {
+        RelayEntry first = createEntry(0, 3);
+        RelayEntry blocked = createEntry(1, 3);
+        var _ = failAttempt(pairs, first, 0);
+        assertThatThrownBy(() -> failAttempt(pairs, blocked, 0)).isInstanceOf(AttemptException.class);
+
+        assertThatThrownBy(() -> failAttempt(pairs, blocked, 20_000)).isInstanceOf(AttemptException.class);
+
+        var _ = failAttempt(pairs, first, 20_000);
+        var _ = failAttempt(pairs, blocked, 20_000 + PairSelector.ROLE_TIMEOUT_MILLIS);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void untriedPairOfAnUnavailableRelayKeepsNoRole(boolean hasLongRetryAfter) throws AttemptException {
+        RelayEntry first = createEntry(0, 3);
+        RelayEntry blocked = createEntry(1, 3);
+        Gateway gateway = pairs.acquirePair(first, List::getFirst, 0);
+        var _ = pairs.recordFailure(first, gateway, true, hasLongRetryAfter ? 300_000 : 0);
+        pairs.releasePair(first, gateway, 0);
+        if (!hasLongRetryAfter) {
+            pairs.startDirectoryRead(first.relayUrl());
+        }
+        assertThatThrownBy(() -> failAttempt(pairs, blocked, 0)).isInstanceOf(AttemptException.class);
+
+        var _ = failAttempt(pairs, blocked, PairSelector.ROLE_TIMEOUT_MILLIS);
+    }
+
+    @Test
+    void relaysOfOneFailingGatewayShareTheirRepetitions() throws AttemptException {
+        List<RelayEntry> relays = List.of(createEntry(1, 3), createEntry(2, 3));
+        for (int count = 0; count < PairSelector.MAX_FAILURE_COUNT; count++) {
+            assertThat(failAttempt(pairs, relays.get(count % 2), 0)).isEqualTo(createGateway(0));
+        }
+
+        for (RelayEntry relay : relays) {
+            assertThatThrownBy(() -> failAttempt(pairs, relay, 0)).isInstanceOf(AttemptException.class);
+        }
+    }
+
+    @Test
     void relayKeepsPausingWhileABlockedOneStartsAnAttempt() throws AttemptException {
         RelayEntry first = createEntry(0, 2);
         RelayEntry second = createEntry(1, 2);
-        for (int count = 0; count < PairSelector.MAX_RELAY_FAILURE_COUNT; count++) {
+        for (int count = 0; count < PairSelector.MAX_FAILURE_COUNT; count++) {
             var _ = failAttempt(pairs, first, 0);
         }
         assertThatThrownBy(() -> pairs.checkRelay(second.relayUrl(), null, 0)).isInstanceOf(AttemptException.class);
@@ -82,7 +125,7 @@ class PairSelectorTest {
         RelayEntry silent = createEntry(0, 9);
         for (int count = 0; count < 2; count++) {
             Gateway gateway = pairs.acquirePair(silent, List::getFirst, 0);
-            var _ = pairs.recordFailure(silent, gateway, false);
+            var _ = pairs.recordFailure(silent, gateway, false, 0);
             pairs.releasePair(silent, gateway, 0);
         }
 
@@ -124,7 +167,7 @@ class PairSelectorTest {
 
     private static Gateway failAttempt(PairSelector search, RelayEntry entry, long nowMillis) throws AttemptException {
         Gateway gateway = search.acquirePair(entry, List::getFirst, nowMillis);
-        var _ = search.recordFailure(entry, gateway, true);
+        var _ = search.recordFailure(entry, gateway, true, 0);
         search.releasePair(entry, gateway, nowMillis);
         return gateway;
     }
