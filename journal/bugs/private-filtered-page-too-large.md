@@ -10,4 +10,4 @@
 
 **Cost.** More than 25 small reviews take a further page. A private batch of over 30 companies whose scores are all near 128 KiB still fails.
 
-**Tests.** `PrivateLookupTest.filteredPageIsShortenedToFitAResponse`, and "asks for no more filtered reviews" in `private-lookup.test.ts`.
+**Tests.** `PrivateLookupTest.filteredPageIsShortenedToFitAResponse`, and "asks for no more filtered reviews" in `private-lookup.test.ts`. `batchWhoseAnswerExceedsOneResponseIsAnswered` is expected to fail.

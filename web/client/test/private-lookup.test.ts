@@ -188,6 +188,45 @@ describe('a private client', { concurrency: true }, () => {
     assert.equal(new Set(relayIds).size, 2);
   });
 
+  it(
+    'never uses a gateway that has decrypted the query as a relay',
+    { todo: 'roles expire when the permitted pairs have failed; see journal/private-pairs.md' },
+    async (context) => {
+      const fleet = new PrivateFleet([{}, {}]);
+      const client = await fleet.openPrivateClient(context);
+      fleet.interceptGateway = ({ nodeId }) =>
+        nodeId === fleet.gatewayRequests[0]?.nodeId
+          ? createResponse(new Uint8Array(), 503)
+          : undefined;
+
+      // A failed lookup would keep the promise.
+      await Promise.allSettled([client.lookupCompanies(['shop.example'])]);
+
+      const gatewayId = fleet.gatewayRequests[0]?.nodeId;
+      assert.equal(fleet.gatewayRequests.filter(({ relayId }) => relayId === gatewayId).length, 0);
+    },
+  );
+
+  it(
+    'reaches the only working pair of nine mirrors',
+    { todo: 'the search ends first; see journal/bugs/last-private-pair-not-reached.md' },
+    async (context) => {
+      const fleet = new PrivateFleet(Array<object>(9).fill({}));
+      // Shorter than the default of 60 s, to keep the test quick.
+      const client = await fleet.openPrivateClient(context, {
+        parameters: { busySearchMillis: 10_000, unreachableSearchMillis: 0 },
+      });
+      const pairKeys = new Set<string>();
+      // The last of the 36 unordered pairs works.
+      fleet.interceptRelay = ({ nodeId, path }) =>
+        pairKeys.add([nodeId, path.replace('/v1/relay/', '')].sort().join()).size < 36
+          ? createResponse(new Uint8Array(), 503)
+          : undefined;
+
+      assert.equal((await client.lookupCompanies(['shop.example'])).companies[0]?.score, SCORE);
+    },
+  );
+
   it('ends its search when every pair has failed', async (context) => {
     const fleet = new PrivateFleet([{}, {}]);
     const parameters = { unreachableSearchMillis: 0, busySearchMillis: 600_000 };

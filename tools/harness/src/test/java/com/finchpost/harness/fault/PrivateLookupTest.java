@@ -55,9 +55,11 @@ import java.net.URI;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Base64;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
+import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -293,6 +295,36 @@ class PrivateLookupTest {
 
             assertThat(page.reviews()).hasSize(PrivateFetcher.MAX_FILTERED_REVIEW_COUNT);
             assertThat(page.cursor()).isNotNull();
+        }
+    }
+
+    /** Passes only while its last assertion fails. See journal/bugs/private-filtered-page-too-large.md. */
+    @Test
+    void batchWhoseAnswerExceedsOneResponseIsAnswered() throws Exception {
+        List<String> companies = IntStream.range(0, 50)
+                .mapToObj(index -> "large-" + index + ".example")
+                .toList();
+        var random = new Random(1);
+        var _ = cluster.writeTransactions(companies.stream()
+                .map(company -> {
+                    byte[] bytes = new byte[90_000];
+                    random.nextBytes(bytes);
+                    return Transaction.of(Operation.ofPut(
+                            company, "score", Base64.getEncoder().encodeToString(bytes)));
+                })
+                .toList());
+        try (FinchpostClient client = createBuilder().build()) {
+            await().atMost(TIMEOUT)
+                    .until(() ->
+                            client.lookupCompany(companies.getLast(), 0).join().score() != null);
+
+            CompletableFuture<List<CompanyPage>> batch = client.lookupCompanies(companies, 0);
+            await().atMost(TIMEOUT)
+                    .until(() -> failures.stream()
+                            .anyMatch(failure -> failure.getMessage().startsWith("HTTP 413")));
+
+            assertThatThrownBy(() -> assertThat(batch.join()).hasSameSizeAs(companies))
+                    .hasCauseInstanceOf(SearchFailedException.class);
         }
     }
 
