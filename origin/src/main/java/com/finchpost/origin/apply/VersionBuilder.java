@@ -20,6 +20,7 @@ import com.finchpost.origin.moderation.EditVersions;
 import com.finchpost.origin.moderation.ModerationTables;
 import com.finchpost.origin.moderation.RemovalIndex;
 import com.finchpost.origin.moderation.RemovedKeys;
+import com.finchpost.origin.moderation.ReviewMove;
 import com.finchpost.origin.moderation.TakedownGuard;
 import com.finchpost.origin.moderation.TransactionGuards;
 import com.finchpost.origin.moderation.UnrecordedEdits;
@@ -95,6 +96,8 @@ final class VersionBuilder {
 
     /** The digests of the companies that the next version reinstates, and does not delete afterwards. */
     private final Set<Long> reinstatementDigests = new LinkedHashSet<>();
+
+    private final List<ReviewMove> unsealedMoves = new ArrayList<>();
 
     /** The keys that enter {@link RemovedKeys} at the next seal. */
     private final Set<RecordKey> unsealedDeletions = new HashSet<>();
@@ -245,9 +248,14 @@ final class VersionBuilder {
                     .forEach(this::addMutation);
         }
         RemovalJournal.createMutations(
-                        head.version() + 1, timestampMillis, removalDigests.build(), List.copyOf(reinstatementDigests))
+                        head.version() + 1,
+                        timestampMillis,
+                        removalDigests.build(),
+                        List.copyOf(reinstatementDigests),
+                        unsealedMoves)
                 .forEach(this::addMutation);
         reinstatementDigests.clear();
+        unsealedMoves.clear();
         removalDigests = ImmutableLongArray.builder();
         CompletableFuture<Void> outcomesWritten = CompletableFuture.runAsync(() -> {
             head.outcomes().putEntries(transaction, pendingOutcomes);
@@ -350,6 +358,7 @@ final class VersionBuilder {
             return refusal;
         }
         guards.recordAcceptance(committer.getTransaction());
+        unsealedMoves.addAll(guards.listMoves());
         for (Mutation mutation : candidate.mutations()) {
             RemovedKeys.findRemovedKey(mutation).ifPresent(this::recordRemoval);
             recordEditVersion(mutation);

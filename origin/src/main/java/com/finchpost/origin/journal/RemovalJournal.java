@@ -1,6 +1,7 @@
 package com.finchpost.origin.journal;
 
 import com.finchpost.origin.moderation.RemovedKeys;
+import com.finchpost.origin.moderation.ReviewMove;
 import com.finchpost.origin.state.StateHead;
 import com.finchpost.origin.state.StateStore;
 import com.finchpost.protocol.Limits;
@@ -42,20 +43,34 @@ public final class RemovalJournal {
     /** Marks a record of {@linkplain RemovedKeys#recordReinstatement reinstatements}, which follow their version's removals. */
     private static final int REINSTATEMENT_FORMAT = 2;
 
+    /** Marks a record of {@linkplain ReviewMove moves}, without which a takedown at a review's former company would miss it. */
+    private static final int MOVE_FORMAT = 3;
+
+    private static final int MOVES_PER_RECORD = (Limits.MAX_VALUE_BYTES - 1) / ReviewMove.BYTES;
+
     private static final int DIGESTS_PER_RECORD = (Limits.MAX_VALUE_BYTES - 1) / RemovedKeys.DIGEST_BYTES;
 
     private static final int ROWS_PER_COMMIT = 50_000;
 
+    private interface EntryConsumer {
+        void acceptEntries(long version, ByteReader entries) throws VerificationException;
+    }
+
     private RemovalJournal() {}
 
     public static List<Mutation> createMutations(
-            long version, long timestampMillis, ImmutableLongArray digests, List<Long> reinstatementDigests) {
+            long version,
+            long timestampMillis,
+            ImmutableLongArray digests,
+            List<Long> reinstatementDigests,
+            List<ReviewMove> moves) {
         return JournalPartitions.REMOVALS.createPuts(
                 version,
                 timestampMillis,
                 Iterables.concat(
                         encodeRecords(FORMAT, digests.asList()),
-                        encodeRecords(REINSTATEMENT_FORMAT, reinstatementDigests)));
+                        encodeRecords(REINSTATEMENT_FORMAT, reinstatementDigests),
+                        Lists.transform(Lists.partition(moves, MOVES_PER_RECORD), RemovalJournal::encodeMoves)));
     }
 
     /** Adds the removals between {@code backup} and the records to which {@code store} was rolled forward. */
@@ -81,6 +96,7 @@ public final class RemovalJournal {
                     reinstatementVersions.remove(digest);
                 }
             });
+            importMoves(store, recovered, backupVersion);
             // The versions of earlier log formats have no journal.
             TopTree backupTree = backup.getTopTree(TreeId.DATA);
             for (int bucketIndex : backupTree.findDifferingBuckets(
@@ -97,17 +113,38 @@ public final class RemovalJournal {
         }
     }
 
-    /** Passes each digest in the records of {@code format} with its version. Versions arrive in no particular order. */
+    private static void importMoves(StateStore store, StoreSnapshot recovered, long afterVersion)
+            throws VerificationException {
+        readRecords(recovered, afterVersion, MOVE_FORMAT, (version, entries) -> {
+            try (WriteTransaction transaction = store.records().beginTransaction()) {
+                while (entries.getRemaining() > 0) {
+                    ReviewMove.read(entries).restoreDestination(transaction, version);
+                }
+                transaction.commit(Durability.BUFFERED);
+            }
+        });
+    }
+
     private static void readDigests(StoreSnapshot store, long afterVersion, int format, ObjLongConsumer<Bytes> consumer)
+            throws VerificationException {
+        readRecords(store, afterVersion, format, (version, entries) -> {
+            while (entries.getRemaining() > 0) {
+                consumer.accept(Bytes.wrap(entries.readBytes(RemovedKeys.DIGEST_BYTES)), version);
+            }
+        });
+    }
+
+    /** Passes the entries of each record of {@code format} with its version. Versions arrive in no particular order. */
+    private static void readRecords(StoreSnapshot store, long afterVersion, int format, EntryConsumer consumer)
             throws VerificationException {
         for (Hash partition : JournalPartitions.REMOVALS.getPartitions()) {
             JournalPartitions.readRecords(store, partition, afterVersion, (version, value) -> {
                 ByteReader reader = new ByteReader(value.array());
-                int recordFormat =
-                        value.length() > 0 && value.array()[0] == REINSTATEMENT_FORMAT ? REINSTATEMENT_FORMAT : FORMAT;
+                // Any other first byte fails the check.
+                int recordFormat = value.length() > 0 ? Math.clamp(value.array()[0], FORMAT, MOVE_FORMAT) : FORMAT;
                 reader.expectFormat("removal journal", recordFormat);
-                while (recordFormat == format && reader.getRemaining() > 0) {
-                    consumer.accept(Bytes.wrap(reader.readBytes(RemovedKeys.DIGEST_BYTES)), version);
+                if (recordFormat == format) {
+                    consumer.acceptEntries(version, reader);
                 }
             });
         }
@@ -144,6 +181,12 @@ public final class RemovalJournal {
 
     private static List<Bytes> encodeRecords(int format, List<Long> digests) {
         return Lists.transform(Lists.partition(digests, DIGESTS_PER_RECORD), chunk -> encodeRecord(format, chunk));
+    }
+
+    private static Bytes encodeMoves(List<ReviewMove> moves) {
+        ByteWriter writer = new ByteWriter().writeU8(MOVE_FORMAT);
+        moves.forEach(move -> move.write(writer));
+        return Bytes.wrap(writer.toByteArray());
     }
 
     private static Bytes encodeRecord(int format, List<Long> digests) {

@@ -104,6 +104,11 @@ public final class TransactionGuards {
         return null;
     }
 
+    /** Returns the reviews that the transaction moves to another company. Call before its mutations apply. */
+    public List<ReviewMove> listMoves() {
+        return ReviewMove.listMoves(moves.get());
+    }
+
     /** Call before the transaction's mutations apply. */
     public void recordAcceptance(WriteTransaction store) {
         if (!hasTakedownRecords) {

@@ -40,7 +40,15 @@ final class Withdrawals {
     static void recordWithdrawal(WriteTransaction store, RecordKey key, @Nullable Hash destination, long version) {
         Set<String> sortKeys = new TreeSet<>(readWithdrawnForms(store, key));
         sortKeys.add(key.sortKey().toUtf8());
-        writeRow(store, key, new Row(version, sortKeys, destination));
+        writeRow(store, RemovedKeys.digestCanonicalKey(key), new Row(version, sortKeys, destination));
+    }
+
+    /** The row has no withdrawn form, because a takedown can have followed the move. */
+    static void restoreDestination(WriteTransaction store, Bytes keyDigest, Hash destination, long version) {
+        Row row = readRow(store, keyDigest);
+        if (row == null || row.version() <= version) {
+            writeRow(store, keyDigest, new Row(version, Set.of(), destination));
+        }
     }
 
     /** Makes every removal of the review a takedown, also at the companies to which it moved. */
@@ -48,7 +56,10 @@ final class Withdrawals {
         for (RecordKey location : listLocations(store, key)) {
             Row row = readRow(store, location);
             if (row != null) {
-                writeRow(store, location, new Row(row.version(), Set.of(), row.destination()));
+                writeRow(
+                        store,
+                        RemovedKeys.digestCanonicalKey(location),
+                        new Row(row.version(), Set.of(), row.destination()));
             }
         }
     }
@@ -78,7 +89,11 @@ final class Withdrawals {
     }
 
     private static @Nullable Row readRow(StoreReader store, RecordKey key) {
-        Bytes row = store.getMetadata(encodeKey(key));
+        return readRow(store, RemovedKeys.digestCanonicalKey(key));
+    }
+
+    private static @Nullable Row readRow(StoreReader store, Bytes keyDigest) {
+        Bytes row = store.getMetadata(encodeKey(keyDigest));
         if (row == null) {
             return null;
         }
@@ -92,23 +107,23 @@ final class Withdrawals {
             }
             return new Row(version, sortKeys, destination);
         } catch (VerificationException e) {
-            throw new IllegalStateException("the withdrawal row of " + key + " is malformed", e);
+            throw new IllegalStateException("the withdrawal row of " + keyDigest + " is malformed", e);
         }
     }
 
-    private static void writeRow(WriteTransaction store, RecordKey key, Row row) {
+    private static void writeRow(WriteTransaction store, Bytes keyDigest, Row row) {
         ByteWriter writer = new ByteWriter().writeLong(row.version()).writeU8(row.destination() == null ? 0 : 1);
         if (row.destination() != null) {
             writer.writeHash(row.destination());
         }
         row.sortKeys().forEach(sortKey -> writer.writeU8Prefixed(Bytes.ofUtf8(sortKey)));
-        store.putMetadata(encodeKey(key), Bytes.wrap(writer.toByteArray()));
+        store.putMetadata(encodeKey(keyDigest), Bytes.wrap(writer.toByteArray()));
     }
 
-    private static Bytes encodeKey(RecordKey key) {
+    private static Bytes encodeKey(Bytes keyDigest) {
         return Bytes.wrap(new ByteWriter()
                 .writeBytes(PREFIX)
-                .writeBytes(RemovedKeys.digestCanonicalKey(key).array())
+                .writeBytes(keyDigest.array())
                 .toByteArray());
     }
 }

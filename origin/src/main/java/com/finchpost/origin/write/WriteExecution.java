@@ -214,7 +214,7 @@ final class WriteExecution {
             case EDITED_LATER ->
                 WriteResult.ofRefused(
                         id,
-                        "the record of operations[%d] was edited after the version in if_unchanged_since, or that version is not signed yet, or precedes a restore from mirrors or the upgrade to log format 6"
+                        "the record of operations[%d] was edited after the version in if_unchanged_since, or that version is not signed yet, was lost in a restore, or precedes a restore from mirrors or the upgrade to log format 6"
                                 .formatted(outcome.detail()));
             case EMPTY_COMPANY -> Guard.EMPTY_COMPANIES.createRefusal(id, outcome.detail());
             case DELETION_TOO_LARGE ->

@@ -59,6 +59,7 @@ class RestoreModelTest {
     private static final Duration TIMEOUT = Duration.ofSeconds(90);
     private static final List<String> COMPANIES = List.of("a.example", "b.example", "c.example");
     private static final List<String> KEYS = List.of("review/1", "review/2", "review/3", "review/4", "score");
+    private static final String MOVE_SOURCE = "source.example";
     private static final int TRANSACTIONS_PER_PHASE = 16;
     private static final String OFFLINE_KEYS =
             " --offline-key @round-0/offline/offline-1.key --offline-key @round-0/offline/offline-2.key";
@@ -169,6 +170,7 @@ class RestoreModelTest {
         runCommand("admin locate-region europe --coordinates 50,%d".formatted(round) + admin);
         runCommand("backup --output " + sources.resolve("middle") + admin);
         runPhase("late-" + round, admin, random);
+        moveReview("review/" + round, admin);
         runCommand("keys rotate" + admin + OFFLINE_KEYS);
         runCommand("admin revoke-credential early-" + round + admin);
         awaitMirror();
@@ -223,18 +225,32 @@ class RestoreModelTest {
         runCommand("admin invite --operator " + name + admin);
     }
 
+    private void moveReview(String key, String admin) throws IOException {
+        Files.write(
+                directory.resolve("move.jsonl"),
+                List.of(
+                        Json.encodeLine(Transaction.of(Operation.ofPut(MOVE_SOURCE, key, "moved"))),
+                        Json.encodeLine(Transaction.of(
+                                Operation.ofDelete(MOVE_SOURCE, key),
+                                Operation.ofPut("destination.example", key, "moved")))));
+        runCommand("write @move.jsonl" + admin);
+    }
+
     private static boolean isFinal(HttpResponse response) {
         return response.status() == 200
                 && Json.decode(response.body(), WriteResponse.class).results().stream()
                         .noneMatch(result -> result.outcome() == WriteResult.Outcome.UNKNOWN);
     }
 
-    /** Returns each transaction of the script, and then a guarded put of each key under a new id. */
+    /** Returns each transaction of the script, and then, under new ids, a guarded put of each key and a takedown of each moved review. */
     private List<EncodedTransaction> listProbes() {
         List<Transaction> probes = new ArrayList<>(transactions);
         for (List<String> record : Lists.cartesianProduct(COMPANIES, KEYS)) {
             probes.add(Transaction.of(Operation.ofPut(record.getFirst(), record.getLast(), "3"))
                     .withId("probe-" + String.join("-", record)));
+        }
+        for (String key : List.of("review/0", "review/1")) {
+            probes.add(Transaction.of(Operation.ofDelete(MOVE_SOURCE, key)).withId("probe-moved-" + key));
         }
         return probes.stream()
                 .map(probe -> EncodedTransaction.of(probe.id(), probe)
