@@ -10,4 +10,4 @@
 
 **Cost.** Workers should change their ids.
 
-**Tests.** `TakedownTest.documentedWorkerTransactionAppliesForEachCompany` runs the example of that page in a shell.
+**Tests.** `DocumentedWorkerTest.transactionAppliesForEachCompany` runs the example of that page in a shell.

@@ -9,4 +9,4 @@ takedown was refused.
 
 **Cost.** Workers must change their ids.
 
-**Test.** `TakedownTest.documentedWorkerTransactionAppliesForEachCompany` runs the example of that page.
+**Test.** `DocumentedWorkerTest.transactionAppliesForEachCompany` runs the example of that page.

@@ -10,4 +10,4 @@
 
 **Cost.** Workers should change their ids.
 
-**Tests.** `TakedownTest.documentedWorkerRepublishesAReviewAfterARefusedEventOfTheSameRevision`.
+**Tests.** `DocumentedWorkerTest.liftAppliesAfterARefusedEventOfTheSameRevision`.

@@ -10,6 +10,8 @@ import com.finchpost.protocol.tree.RecordKey;
 import com.finchpost.store.StoreReader;
 import com.finchpost.store.WriteTransaction;
 import com.google.common.primitives.Longs;
+import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,6 +21,7 @@ import org.jspecify.annotations.Nullable;
 public final class EditVersions {
     private static final byte[] PREFIX = "edit/".getBytes(UTF_8);
     private static final byte[] COMPANY_PREFIX = "company-edit/".getBytes(UTF_8);
+    private static final byte[] TRAILING_PREFIX = "trailing-takedown/".getBytes(UTF_8);
 
     private EditVersions() {}
 
@@ -54,6 +57,26 @@ public final class EditVersions {
         return isAfter(store.getMetadata(encodeCompanyKey(company)), version);
     }
 
+    /**
+     * Records those takedowns of {@code keys} that follow another transaction's edit within {@code version}. That transaction is
+     * acknowledged with the same version, but has not seen them. Call before {@link #recordEdit} and {@link #recordCompanyEdit}.
+     */
+    static void recordTrailingTakedowns(WriteTransaction store, List<RecordKey> keys, long version) {
+        for (RecordKey key : keys) {
+            if (key.sortKey().equals(Bytes.EMPTY)
+                    ? wasCompanyEditedAfter(store, key.partitionHash(), version - 1)
+                    : wasEditedAfter(store, key, version - 1)) {
+                store.putMetadata(encodeKey(TRAILING_PREFIX, key), Bytes.wrap(Longs.toByteArray(version)));
+            }
+        }
+    }
+
+    /** Returns whether a takedown of {@code key} or of its company followed another edit within {@code version} or a later one. */
+    static boolean hasTrailingTakedown(StoreReader store, RecordKey key, long version) {
+        return Stream.of(key, new RecordKey(key.partitionHash(), Bytes.EMPTY))
+                .anyMatch(takenDown -> isAfter(store.getMetadata(encodeKey(TRAILING_PREFIX, takenDown)), version - 1));
+    }
+
     private static boolean isAfter(@Nullable Bytes row, long version) {
         return row != null && Longs.fromByteArray(row.array()) > version;
     }
@@ -64,8 +87,12 @@ public final class EditVersions {
     }
 
     private static Bytes encodeKey(RecordKey key) {
+        return encodeKey(PREFIX, key);
+    }
+
+    private static Bytes encodeKey(byte[] prefix, RecordKey key) {
         return Bytes.wrap(new ByteWriter()
-                .writeBytes(PREFIX)
+                .writeBytes(prefix)
                 .writeBytes(RemovedKeys.digestCanonicalKey(key).array())
                 .toByteArray());
     }

@@ -119,6 +119,10 @@ public record TakedownGuard(
             return false;
         }
         Set<String> withdrawnForms = allowsWithdrawn ? listWithdrawnForms(key) : Set.of();
+        if (withdrawnForms.contains(key.sortKey().toUtf8())) {
+            // This form was published after every takedown of the others.
+            return false;
+        }
         // The deletion of a stored form was reverted, so that review can be converted.
         List<RecordKey> absentForms = forms.stream()
                 .filter(form -> !isStored(form)

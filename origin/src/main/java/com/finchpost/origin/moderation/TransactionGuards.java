@@ -116,6 +116,12 @@ public final class TransactionGuards {
         }
         var _ = recordMissedKeys(store);
         Set<RecordKey> takedowns = Set.copyOf(removals.listTakedowns());
+        EditVersions.recordTrailingTakedowns(
+                store,
+                takedowns.stream()
+                        .filter(key -> key.sortKey().equals(Bytes.EMPTY))
+                        .toList(),
+                version);
         for (RecordKey key : removals.listDeletedReviews()) {
             if (moves.get().containsKey(key)) {
                 continue;
@@ -160,6 +166,7 @@ public final class TransactionGuards {
 
     private List<RecordKey> recordMissedKeys(WriteTransaction store) {
         List<RecordKey> keys = removals.listMissedKeys(store, this::isAbsent, this::readValue);
+        EditVersions.recordTrailingTakedowns(store, keys, version);
         for (RecordKey key : keys) {
             EditVersions.recordEdit(store, key, version);
             recordTakedown(store, key);
@@ -190,7 +197,10 @@ public final class TransactionGuards {
         }
         return (removalIndex.mightBeTakenDown(key)
                         && guard.isTakenDown(key, moveDestinations.get().contains(key)))
-                || (hasTakedownRecords && guard.isTakenDownAtSource(key, listSources(key)));
+                || (hasTakedownRecords
+                        && guard.isTakenDownAtSource(key, listSources(key))
+                        // A moved review is published already, whatever happened to an earlier copy.
+                        && !moveDestinations.get().contains(key));
     }
 
     /** Returns {@code key} in the other companies from which its review can come. */
@@ -218,7 +228,8 @@ public final class TransactionGuards {
         return earlierVersion >= version
                 || switch (mutation) {
                     case Mutation.Put _ ->
-                        guard.wasTakenDownElsewhereAfter(key, listSources(key), earlierVersion)
+                        EditVersions.hasTrailingTakedown(metadata, key, earlierVersion)
+                                || guard.wasTakenDownElsewhereAfter(key, listSources(key), earlierVersion)
                                 || wasEditedAtAliasTarget(key, earlierVersion);
                     case Mutation.Delete _ -> false;
                     case Mutation.DeletePartition _ ->

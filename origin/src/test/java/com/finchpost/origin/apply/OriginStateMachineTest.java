@@ -74,6 +74,7 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 @Tag("integration")
@@ -307,6 +308,35 @@ class OriginStateMachineTest {
                             mutation instanceof Mutation.Put put && snapshot.findLeaf(TreeId.DATA, put.key()) != null)
                     .containsExactlyElementsOf(transactions.getLast().mutations());
         }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"review, 3, false", "company, 3, false", "none, 3, true", "review, 4, true", "company, 4, true"})
+    void conditionLiftsNoTakedownThatFollowsADeleteWithinItsVersion(
+            String takedown, long unchangedSince, boolean isLifted) throws IOException {
+        Operation put = Operation.ofPut("shop.example", "review/1", "abuse");
+        Operation delete = Operation.ofDelete("shop.example", "review/1");
+        Operation laterEdit = switch (takedown) {
+            case "review" -> delete;
+            case "company" -> Operation.ofDeleteCompany("shop.example");
+            default -> Operation.ofDelete("shop.example", "review/2");
+        };
+
+        applyLog(
+                "node",
+                List.of(
+                        new LogEntry.FormatUpgrade(LogFormat.TAKEDOWN_RECORDS),
+                        createSeal(0),
+                        createEntry("put", put),
+                        createSeal(1_000),
+                        createEntry("delete", delete),
+                        createEntry("takedown", laterEdit),
+                        createSeal(2_000),
+                        createSeal(3_000),
+                        createAnnotatedEntry("lift", new Transaction(null, null, List.of(put), null, unchangedSince)),
+                        createSeal(4_000)));
+
+        assertThat(isStored("review/1")).isEqualTo(isLifted);
     }
 
     @Test

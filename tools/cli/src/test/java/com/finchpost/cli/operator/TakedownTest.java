@@ -3,9 +3,9 @@ package com.finchpost.cli.operator;
 import static com.finchpost.cli.operator.OriginFixture.assertFails;
 import static com.finchpost.cli.operator.OriginFixture.formatEdit;
 import static com.finchpost.cli.operator.OriginFixture.formatRecord;
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
+import static org.junit.jupiter.api.Assertions.assertThrows;
 
 import com.finchpost.cli.CommandResult;
 import com.finchpost.cli.terminal.CredentialFiles;
@@ -20,7 +20,6 @@ import com.google.common.collect.ContiguousSet;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.ObjectArrays;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -30,7 +29,6 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
-import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -443,20 +441,126 @@ class TakedownTest {
         assertThat(origin.runSuccessfully("export")).contains("review/99999999999999999992");
     }
 
-    /** Log format 5 left this state after converting back. */
+    /** Log format 5 left this state after converting back. The longest id sorts after its converted form. */
+    @ParameterizedTest
+    @CsvSource({"7, text", "7, other", "007, text", "007, other", "99999999999, text", "99999999999, other"})
+    void reviewWhoseConvertedKeyWasTakenDownIsConvertedOnlyWithItsPublishedValue(String id, String dumpValue)
+            throws Exception {
+        origin.startNetwork(formatRecord(COMPANY, "review/" + id, "text") + formatReviews(8, 9), "--ascending-ids");
+        origin.runSuccessfully("review", "takedown", "--ascending-ids", COMPANY, id);
+        origin.runSuccessfully("review", "takedown", "--ascending-ids", COMPANY, 8);
+        origin.runSuccessfully("review", "add", COMPANY, "--id=" + id, "--value=text", "--allow-reused-id");
+        String dump = formatRecord(COMPANY, "review/" + id, dumpValue);
+
+        if (!dumpValue.equals("text")) {
+            CommandResult difference =
+                    origin.runCommand("diff", "--ascending-ids", origin.writeFile(dump + formatReviews(8, 9)));
+            assertFails(
+                    difference,
+                    "'review/" + id + "' of " + COMPANY + " is published, but stays unconverted",
+                    "left 1 published reviews unconverted",
+                    "left out 1 records that were taken down");
+            assertThat(difference.errors().lines().filter(line -> line.endsWith(" was taken down")))
+                    .singleElement()
+                    .asString()
+                    .contains("review/99999999999999999991");
+            assertThat(difference.output()).isEmpty();
+            CommandResult repeat = origin.runCommand("diff", "--ascending-ids", origin.writeFile(dump));
+            assertFails(repeat, "left 1 published reviews unconverted");
+            assertThat(repeat.errors()).doesNotContain("remove", "left out");
+            // The procedure of docs/guides/database.md.
+            writeDifference(dump);
+        }
+
+        writeDifference(dump, "--ascending-ids");
+        assertThat(origin.runSuccessfully("export"))
+                .isEqualTo(formatRecord(COMPANY, AscendingIds.complementKey("review/" + id), dumpValue));
+    }
+
+    /** A conversion before log format 6 also left the unconverted key taken down. */
     @Test
-    void reviewWhoseConvertedKeyWasTakenDownIsConvertedOnlyWithItsPublishedValue() throws Exception {
-        origin.startNetwork(formatReviews(7, 8), "--ascending-ids");
-        origin.runSuccessfully("review", "takedown", "--ascending-ids", COMPANY, 7);
-        origin.runSuccessfully("review", "add", COMPANY, "--id=7", "--value=text", "--allow-reused-id");
+    void completeDumpRestoresAReviewWhoseOtherFormWasDeletedEarlier() throws Exception {
+        origin.startNetwork(formatReviews(1, 3));
+        origin.runSuccessfully("review", "takedown", COMPANY, 2);
+        origin.runSuccessfully(
+                "review", "add", "--ascending-ids", COMPANY, "--id=2", "--value=text", "--allow-reused-id");
+        writeDifference(formatReviews(1, 2), "--ascending-ids");
 
-        CommandResult changed = origin.runCommand(
-                "diff", "--ascending-ids", origin.writeFile(formatRecord(COMPANY, "review/7", "other")));
-        assertFails(changed, "'review/7' of " + COMPANY + " is published, but stays unconverted");
-        assertThat(changed.output()).isEmpty();
+        writeDifference(formatReviews(1, 3), "--ascending-ids");
 
-        writeDifference(formatReviews(7, 8), "--ascending-ids");
-        assertThat(origin.runSuccessfully("export")).contains("review/99999999999999999992");
+        assertThat(origin.runSuccessfully("export")).hasLineCount(2);
+    }
+
+    @Test
+    void secondMergeMovesReviewsWhoseFirstCompanyWasDeleted() throws Exception {
+        origin.startNetwork(formatReviews(1, 2));
+        origin.runSuccessfully(
+                "write",
+                origin.writeFile(formatEdit(
+                        Operation.ofDeleteCompany(COMPANY),
+                        Operation.ofPut("second.test", "review/1", "text"),
+                        Operation.ofPut(COMPANY, "redirect", "alias second.test"))));
+
+        origin.runSuccessfully(
+                "write",
+                origin.writeFile(formatEdit(
+                        Operation.ofDelete("second.test", "review/1"),
+                        Operation.ofPut("third.test", "review/1", "text"),
+                        Operation.ofPut(COMPANY, "redirect", "alias third.test"),
+                        Operation.ofPut("second.test", "redirect", "alias third.test"))));
+
+        assertThat(origin.runSuccessfully("export")).contains(formatRecord("third.test", "review/1", "text"));
+    }
+
+    /** Expected failure (docs/known-issues.md): the refused repeat of the move counts as a takedown. */
+    @Test
+    void moveBackNeedsNoReuseFlagAfterARepeatedMove() throws Exception {
+        origin.startNetwork(formatReviews(1, 2));
+        Path move = origin.writeFile(formatMoves(COMPANY, "target.test", 1));
+        origin.runSuccessfully("write", move);
+        assertFails(origin.runCommand("write", move), "has no");
+
+        CommandResult moveBack = origin.runCommand("write", origin.writeFile(formatMoves("target.test", COMPANY, 1)));
+
+        assertThrows(AssertionError.class, () -> assertThat(moveBack.exitCode()).isZero());
+    }
+
+    /** Expected failure (docs/known-issues.md): a takedown belongs to one company and id. */
+    @ParameterizedTest
+    @CsvSource({
+        "17, other.test, 17",
+        "17, shop.test, 0017",
+        "1b9d6bcd-bbfd-4b2d-9b5d-ab8dfbbd4bed, shop.test, 8232600000-1b9d6bcd-bbfd-4b2d-9b5d-ab8dfbbd4bed"
+    })
+    void takedownHoldsWhenADumpListsTheReviewUnderAnotherKey(String id, String newCompany, String newId)
+            throws Exception {
+        origin.startNetwork(formatRecord(COMPANY, "review/" + id, "defamatory"), "--allow-unordered-ids");
+        origin.runSuccessfully("review", "takedown", COMPANY, id);
+        Path dump = origin.writeFile(formatRecord(newCompany, "review/" + newId, "defamatory"));
+
+        String edits = origin.runCommand("diff", "--allow-unordered-ids", dump).output();
+        origin.runSuccessfully("write", "--allow-unordered-ids", origin.writeFile(edits));
+
+        String records = origin.runSuccessfully("export");
+        assertThrows(AssertionError.class, () -> assertThat(records).isEmpty());
+    }
+
+    /** Expected failure (docs/known-issues.md): the option disables the guard for the whole run. */
+    @Test
+    void writeWithTheReuseFlagLiftsNoTakedownAfterItsStart() throws Exception {
+        origin.startNetwork(formatReviews(100, 300) + formatRecord(COMPANY, "review/abusive", "defamatory"));
+        Path edits = origin.writeFile(
+                formatDeletes(100, 300) + formatEdit(Operation.ofPut(COMPANY, "review/abusive", "edited")));
+        Process writer = startOnTerminal("", "write", "--allow-reused-id", edits);
+        assertThat(readPrompt(writer)).contains("200 records");
+        origin.runSuccessfully("review", "takedown", COMPANY, "abusive");
+
+        writer.outputWriter().append("y\n").flush();
+        assertThat(writer.inputReader().readAllAsString()).contains("acknowledged");
+        writer.waitFor();
+
+        String records = origin.runSuccessfully("export");
+        assertThrows(AssertionError.class, () -> assertThat(records).isEmpty());
     }
 
     @Test
@@ -605,48 +709,6 @@ class TakedownTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"other.test", "bücher.example"})
-    void documentedWorkerTransactionAppliesForEachCompany(String otherCompany) throws Exception {
-        origin.startNetwork(formatReviews(17, 18) + formatRecord(otherCompany, "review/17", "text"), "--ascending-ids");
-
-        origin.runSuccessfully(
-                "write",
-                "--ascending-ids",
-                "--allow-missing",
-                origin.writeFile(formatWorkerTransaction(COMPANY) + formatWorkerTransaction(otherCompany)));
-
-        assertThat(origin.runSuccessfully("export")).doesNotContain("review/");
-    }
-
-    @Test
-    void documentedWorkerLiftsItsOwnDeleteButNoLaterTakedown() throws Exception {
-        origin.startNetwork(formatReviews(17, 18), "--ascending-ids");
-        long deletedVersion = Json.MAPPER
-                .readTree(origin.runSuccessfully(
-                        "write", "--ascending-ids", origin.writeFile(formatWorkerTransaction(COMPANY))))
-                .get("version")
-                .longValue();
-        String approval = runDocumentedScript("deleted_version=8120", "8120", Long.toString(deletedVersion));
-        IntFunction<CommandResult> deliverApproval = revision -> {
-            try {
-                // Another id stands for a repeat after the origin has forgotten the first outcome.
-                String lines = approval.replace("{\"id\": \"", "{\"id\": \"" + revision)
-                        + runDocumentedScript("revision=42", "42", Integer.toString(revision))
-                                .replace("\"delete\"", "\"put\", \"value\": \"Approved text\"");
-                return origin.runCommand("write", "--ascending-ids", "--allow-missing", origin.writeFile(lines));
-            } catch (IOException e) {
-                throw new UncheckedIOException(e);
-            }
-        };
-        assertThat(deliverApproval.apply(43).exitCode()).isZero();
-        assertThat(origin.runSuccessfully("export")).contains("Approved text");
-        origin.runSuccessfully("review", "takedown", "--ascending-ids", COMPANY, 17);
-
-        assertThat(deliverApproval.apply(44).output()).hasLineCount(2).doesNotContain("acknowledged");
-        assertThat(origin.runSuccessfully("export")).doesNotContain("review/");
-    }
-
-    @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void pendingReviewIsPublishedOnApprovalUnlessItWasRejected(boolean isRejected) throws Exception {
         origin.startNetwork("");
@@ -743,24 +805,6 @@ class TakedownTest {
         String output = process.inputReader().readAllAsString();
         assertThat(process.waitFor()).as(output).isOne();
         return output;
-    }
-
-    private String formatWorkerTransaction(String company) throws IOException {
-        return runDocumentedScript("revision=42", "shop.example", company);
-    }
-
-    /** Returns the input that the example of docs/guides/database.md with {@code marker} gives to {@code write}. */
-    private String runDocumentedScript(String marker, String oldText, String newText) throws IOException {
-        String page = Files.readString(Path.of("../../docs/guides/database.md"));
-        int startIndex = page.lastIndexOf("company=shop.example", page.indexOf(marker));
-        String script = page.substring(startIndex, page.indexOf("```", startIndex))
-                .replace(oldText, newText)
-                .replace("shop.example", COMPANY);
-        Process shell = new ProcessBuilder(
-                        "sh",
-                        origin.writeFile("finchpost() { cat; }\n" + script).toString())
-                .start();
-        return new String(shell.getInputStream().readAllBytes(), UTF_8);
     }
 
     private static String readManualPage(String fileName) throws IOException {
