@@ -493,13 +493,7 @@ class TakedownTest {
 
     @Test
     void secondMergeMovesReviewsWhoseFirstCompanyWasDeleted() throws Exception {
-        origin.startNetwork(formatReviews(1, 2));
-        origin.runSuccessfully(
-                "write",
-                origin.writeFile(formatEdit(
-                        Operation.ofDeleteCompany(COMPANY),
-                        Operation.ofPut("second.test", "review/1", "text"),
-                        Operation.ofPut(COMPANY, "redirect", "alias second.test"))));
+        startMergedNetwork();
 
         origin.runSuccessfully(
                 "write",
@@ -510,6 +504,18 @@ class TakedownTest {
                         Operation.ofPut("second.test", "redirect", "alias third.test"))));
 
         assertThat(origin.runSuccessfully("export")).contains(formatRecord("third.test", "review/1", "text"));
+    }
+
+    /** Expected failure (docs/known-issues.md): the first merge's deletion counts as a takedown at the alias. */
+    @Test
+    void dumpMovesReviewsAfterTheAliasOfADeletedCompanyWasRetargeted() throws Exception {
+        startMergedNetwork();
+        origin.runSuccessfully("alias", "add", COMPANY, "third.test");
+
+        CommandResult difference =
+                origin.runCommand("diff", origin.writeFile(formatRecord("third.test", "review/1", "text")));
+
+        assertThrows(AssertionError.class, () -> assertThat(difference.exitCode()).isZero());
     }
 
     /** Expected failure (docs/known-issues.md): the refused repeat of the move counts as a takedown. */
@@ -766,6 +772,16 @@ class TakedownTest {
         } finally {
             node.destroyForcibly().waitFor();
         }
+    }
+
+    private void startMergedNetwork() throws Exception {
+        origin.startNetwork(formatReviews(1, 2));
+        origin.runSuccessfully(
+                "write",
+                origin.writeFile(formatEdit(
+                        Operation.ofDeleteCompany(COMPANY),
+                        Operation.ofPut("second.test", "review/1", "text"),
+                        Operation.ofPut(COMPANY, "redirect", "alias second.test"))));
     }
 
     private void writeDifference(String dump, Object... flags) throws IOException {
