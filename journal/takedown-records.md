@@ -26,7 +26,7 @@ The options were compared by argument, and only the chosen ones were built.
 | | One line for both copies (chosen) | The existing condition covers both |
 
 **Cost.** One metadata row per edited company, and one per withdrawn review. A transaction with a delete now waits for the earlier mutations of its version, as one with a
-precondition always did. A put to a company with aliases checks each alias. The effect on the edit rate was not measured. Conditions that name a version from before the upgrade
+precondition always did. A put to a company with aliases checks each alias. The release's [peak edit rate is lower](fix-costs.md#the-fixes-of-070); this change's share was not isolated. Conditions that name a version from before the upgrade
 are refused, so output of `diff` or `revert` from that time must be printed again.
 
 **Limits.** A review is its company and id. A dump that lists it under an unrelated company, a new UUID prefix or other zero padding has a new review, to which an earlier takedown
