@@ -8,6 +8,7 @@ import static com.finchpost.protocol.write.Operation.ofDeleteCompany;
 import static com.finchpost.protocol.write.Operation.ofPut;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
+import static org.junit.jupiter.api.Assertions.assertThrows;
 
 import com.finchpost.cli.CommandResult;
 import com.finchpost.origin.archive.Archiver;
@@ -356,6 +357,32 @@ class RevertTest {
 
         assertThat(exportRecords(company)).isEmpty();
         assertFails(origin.runCommand("review", "add", company, "--value=Fraud."), "was taken down");
+    }
+
+    /** Expected failure (docs/known-issues.md): the line that removes the company again is refused on its own. */
+    @Test
+    void overtakenRevertOfSeveralMergesIntoARemovedCompanyLeavesNoDuplicate() throws IOException {
+        String target = "several-target.test";
+        writeAsOperator(
+                ofDeleteCompany(target),
+                ofPut("several-a.test", "review/a", "first"),
+                ofPut("several-b.test", "review/b", "second"));
+        long firstVersion = writeAsWorker(formatEdit(
+                ofDelete("several-a.test", "review/a"),
+                ofPut(target, "review/a", "first"),
+                ofDelete("several-b.test", "review/b"),
+                ofPut(target, "review/b", "second")));
+        Path edits = origin.writeFile(revertWorker(firstVersion).output());
+        origin.runSuccessfully("review", "takedown", target, "a");
+
+        assertThat(origin.runCommand("write", edits).exitCode()).isOne();
+        origin.runSuccessfully(
+                "write", origin.writeFile(revertWorker(firstVersion).output()));
+
+        List<String> records = exportRecords("several-");
+        assertThat(records)
+                .contains(formatRecord("several-b.test", "review/b", "second").strip());
+        assertThrows(AssertionError.class, () -> assertThat(records).hasSize(1));
     }
 
     @Test

@@ -515,7 +515,8 @@ class TakedownTest {
         CommandResult difference =
                 origin.runCommand("diff", origin.writeFile(formatRecord("third.test", "review/1", "text")));
 
-        assertThrows(AssertionError.class, () -> assertThat(difference.exitCode()).isZero());
+        assertThrows(
+                AssertionError.class, () -> assertThat(difference.exitCode()).isZero());
     }
 
     /** Expected failure (docs/known-issues.md): the refused repeat of the move counts as a takedown. */
