@@ -1,4 +1,5 @@
 import assert from 'node:assert/strict';
+import { once } from 'node:events';
 import { describe, it } from 'node:test';
 import { setImmediate, setTimeout } from 'node:timers/promises';
 import { LookupError, MemoryStateStore, type TimeSource } from '../src/index.js';
@@ -10,6 +11,7 @@ import { waitUntil } from './support/wait.js';
 
 const SHOP = ['shop.example'];
 const TEN_MINUTES_MS = 600_000;
+const TIME_TIMEOUT_MS = 20_000;
 const YEAR_MS = 365 * 86_400_000;
 
 /** Moves the network ten minutes on, while the mirrors keep serving the previous version. */
@@ -162,6 +164,52 @@ describe('a time proof', () => {
     assert.equal((await client.lookupCompanies(SHOP)).version, 700n);
     assert.deepEqual(fleet.failures, []);
   });
+
+  for (const isAttached of [true, false]) {
+    for (const rootAgeMs of [0, 305_000]) {
+      it(`that is signed after a pause is requested again (attached: ${isAttached}, root age: ${rootAgeMs} ms)`, async () => {
+        const fleet = new FakeFleet(1);
+        const clock = new AdjustableClock();
+        fleet.intercept = async (request) => {
+          // The lookup and the time request both have their nonce by now.
+          await setImmediate();
+          if (fleet.timeOffsetMs === 0) {
+            clock.wallOffsetMs = clock.monotonicOffsetMs = fleet.timeOffsetMs = TEN_MINUTES_MS;
+            const timestamp = Date.now() + TEN_MINUTES_MS - rootAgeMs;
+            fleet.current = createVersion({ version: 700, timestamp });
+          }
+          const response = fleet.serveHonestly(request);
+          if (isAttached && request.parameters.has('nonce')) {
+            const proof = await fleet.serveHonestly({ ...request, path: '/v1/time' }).arrayBuffer();
+            response.headers.set('Time-Proof', Buffer.from(proof).toString('base64url'));
+          }
+          return response;
+        };
+        const lookup = fleet.lookupOnce({ clock: clock.readClock });
+        if (rootAgeMs === 0) assert.equal((await lookup).timeSource, 'proof');
+        else await assert.rejects(lookup, /stale/);
+      });
+    }
+  }
+
+  it(
+    'that the answering node never sends fails the lookup',
+    { timeout: 120_000 },
+    async (context) => {
+      const fleet = new FakeFleet(1);
+      const { setTimeout: startTimer } = globalThis;
+      context.mock.method(globalThis, 'setTimeout', (callback: () => void, delayMs: number) =>
+        startTimer(callback, delayMs === TIME_TIMEOUT_MS ? 10 : delayMs),
+      );
+      fleet.intercept = async ({ nodeId, path, init: { signal } }) => {
+        if (nodeId === 'origin') throw new TypeError('offline');
+        if (path === '/v1/time' && signal && !signal.aborted) await once(signal, 'abort');
+        signal?.throwIfAborted();
+        return undefined;
+      };
+      await assert.rejects(fleet.lookupOnce({ minTimeSource: 'proof' }), /\(clock, unreachable\)/);
+    },
+  );
 
   it('for another nonce is rejected', async () => {
     const fleet = new FakeFleet();

@@ -62,6 +62,11 @@ export class NodeConnection {
     return this.signal.aborted;
   }
 
+  /** Returns a connection to the same node, cancelled with this one, whose requests have `timeoutMs`. */
+  withTimeout(timeoutMs: number): NodeConnection {
+    return new NodeConnection(this.fetch, this.baseUrl, timeoutMs, this.signal);
+  }
+
   async fetchBody(
     path: string,
     parameters: Record<string, string>,

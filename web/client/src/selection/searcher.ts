@@ -19,7 +19,7 @@ import { type AttemptError, classifyFailure, isAttemptError } from './attempt-er
 /** While the same mirrors keep answering, only the samples change, and those are not worth a write per lookup. */
 const SAVE_INTERVAL_MS = 10_000;
 /** A time request stays open after its search has found no signer, because a late proof is still useful. */
-const TIME_TIMEOUT_MS = 20_000;
+export const TIME_TIMEOUT_MS = 20_000;
 
 /** One request to one node. */
 export interface Attempt {

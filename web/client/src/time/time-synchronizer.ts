@@ -15,7 +15,7 @@ import {
   NONCE_LENGTH,
 } from '../protocol/time-proof.js';
 import type { ProvenTime, UpperBoundClock } from '../protocol/verifier.js';
-import type { Searcher, TimeSearch } from '../selection/searcher.js';
+import { type Searcher, TIME_TIMEOUT_MS, type TimeSearch } from '../selection/searcher.js';
 import type { TrustStore } from '../state/trust-store.js';
 import { type ClockReading, type DeviceClock, getElapsedMs, haveClocksDiverged } from './clock.js';
 import { MirrorPoller, type PollResources } from './mirror-poller.js';
@@ -36,6 +36,8 @@ const RENEWAL_RETRY_MS = 60_000;
 const MAX_NONCE_AGE_MS = 1000;
 /** The first may have been running since before the answer's key epoch, and a shield's proof may not suffice. */
 const MAX_SEARCHES_PER_ANSWER = 3;
+/** Limits the repetitions for late proofs. The last proof is kept even if it is late, as it is still an upper bound. */
+const MAX_REQUESTS_PER_PROOF = 3;
 
 /** The clock by which to judge the freshness of one answer. */
 export interface AnswerClock {
@@ -158,8 +160,8 @@ export class TimeSynchronizer {
     } catch {
       return;
     }
-    await this.#recordProof(time, nonce, signer);
-    this.#searches.get(this.accepted)?.cancelSearch();
+    if (await this.#tryRecordProof(time, nonce, signer, false))
+      this.#searches.get(this.accepted)?.cancelSearch();
   }
 
   linkExternalClocks(): Promise<void> {
@@ -250,7 +252,9 @@ export class TimeSynchronizer {
     { root, signer, node, connection }: PendingAnswer,
     requested: AcceptedProofs,
   ): Promise<Verdict> {
-    await this.#requestProof(connection, signer, requested).catch((error: unknown) => {
+    // The policy times out no attempt whose answer is verified.
+    const timedConnection = connection.withTimeout(TIME_TIMEOUT_MS);
+    await this.#requestProof(timedConnection, signer, requested).catch((error: unknown) => {
       if (!(error instanceof TransportError)) throw error;
     });
     return this.#judgeRoot(root, node.url, true);
@@ -310,17 +314,20 @@ export class TimeSynchronizer {
     requested: AcceptedProofs,
     otherParameters = {},
   ): Promise<void> {
-    const nonce = this.#getOrCreateNonce();
-    const body = await requireSignedNote(async () => {
-      const parameters = { ...this.formatNonce(nonce, requested), ...otherParameters };
-      const bytes = await connection.fetchBody('/v1/time', parameters, MAX_TIME_PROOF_LENGTH);
-      decodeTimeProof(bytes, nonce.value);
-      return bytes;
-    });
-    const [time, signer] = await connection.verifyWithTrustChain(trust, (candidate) =>
-      candidate.verifyTimeProof(body, nonce.value, requested),
-    );
-    await this.#recordProof(time, nonce, signer);
+    for (let requestCount = 1; ; requestCount++) {
+      const nonce = this.#getOrCreateNonce();
+      const body = await requireSignedNote(async () => {
+        const parameters = { ...this.formatNonce(nonce, requested), ...otherParameters };
+        const bytes = await connection.fetchBody('/v1/time', parameters, MAX_TIME_PROOF_LENGTH);
+        decodeTimeProof(bytes, nonce.value);
+        return bytes;
+      });
+      const [time, signer] = await connection.verifyWithTrustChain(trust, (candidate) =>
+        candidate.verifyTimeProof(body, nonce.value, requested),
+      );
+      const keepsLateProof = requestCount === MAX_REQUESTS_PER_PROOF;
+      if (await this.#tryRecordProof(time, nonce, signer, keepsLateProof)) return;
+    }
   }
 
   #getOrCreateNonce(): Nonce {
@@ -337,22 +344,32 @@ export class TimeSynchronizer {
     return (this.#sharedNonce = { value, created: now });
   }
 
-  /** A proof by a recovery's key retires the stolen key, whose roots it would otherwise show to be fresh. */
-  async #recordProof(
+  /**
+   * Returns false for a late proof, whose nonce is older than a request's timeout. If the client paused before it
+   * was signed, its upper bound would count the pause twice. The origin's timestamp still raises the lower bound.
+   */
+  async #tryRecordProof(
     { timestamp, isDelegated }: ProvenTime,
     { created }: Nonce,
     signer: CandidateTrust,
-  ): Promise<void> {
+    keepsLateProof: boolean,
+  ): Promise<boolean> {
+    // A proof by a recovery's key retires the stolen key, whose roots it would otherwise show to be fresh.
     await this.trustStore.adoptRecovery(signer.chain);
     const { trustRoot } = signer.verifier;
-    this.#sharedNonce = undefined;
     const proof = { keyEpoch: trustRoot.keyEpoch, timestamp, reading: created };
     const [state, now] = this.#advanceState();
+    if (!keepsLateProof && getElapsedMs(created, now) > TIME_TIMEOUT_MS) {
+      if (!isDelegated) this.#setState(rules.observeRoot(state, proof, now));
+      return false;
+    }
+    this.#sharedNonce = undefined;
     this.#setState(
       isDelegated
         ? rules.recordDelegatedProof(state, proof)
         : rules.recordOriginProof(state, proof, now),
     );
     void this.linkExternalClocks();
+    return true;
   }
 }

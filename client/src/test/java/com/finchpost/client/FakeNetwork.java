@@ -43,6 +43,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 
 /** Nodes behind an in-memory transport. They serve real proofs, unless a test replaces their behaviour. */
@@ -78,6 +79,9 @@ final class FakeNetwork {
         /** If set, the node serves this network's keys, versions and time. */
         volatile FakeNetwork servedNetwork;
 
+        /** If set, the node relays this network's time proofs. */
+        volatile FakeNetwork timeNetwork;
+
         /** Added to the delegated time that the node returns, as by the thief of a shield's key. */
         volatile long delegatedErrorMillis;
 
@@ -93,6 +97,10 @@ final class FakeNetwork {
 
     final Queue<Request> requests = new ConcurrentLinkedQueue<>();
     volatile Runnable onTransportClose = () -> {};
+
+    /** Runs before the response is created. */
+    volatile Consumer<Request> onRequest = _ -> {};
+
     final List<Node> mirrors = new ArrayList<>();
     final List<Node> shields = new ArrayList<>();
     private final Map<String, Node> nodesByHost = new ConcurrentHashMap<>();
@@ -222,7 +230,10 @@ final class FakeNetwork {
     }
 
     HttpResponse serveHonestly(Request request) {
-        FakeNetwork served = request.node().servedNetwork;
+        onRequest.accept(request);
+        Node node = request.node();
+        FakeNetwork served =
+                node.timeNetwork != null && request.path().equals("/v1/time") ? node.timeNetwork : node.servedNetwork;
         return (served == null ? this : served).createResponse(request);
     }
 

@@ -17,6 +17,7 @@ import java.util.Base64;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -114,6 +115,54 @@ class FreshnessTest {
             network.timeOffsetMillis = Duration.ofHours(2).toMillis();
             network.publishScore(2);
             assertThat(client.lookupCompany(COMPANY, 0).join().version()).isEqualTo(2);
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"true, 0", "false, 0", "true, 305", "false, 305"})
+    void proofSignedAfterAPauseIsRequestedAgain(boolean attachesProofs, int rootAgeSeconds) throws IOException {
+        network.attachesProofs = attachesProofs;
+        network.origin.behavior = FakeNetwork.REFUSING;
+        // The delay lets an attached proof arrive first.
+        mirror.behavior = (path, response) -> new CompletableFuture<HttpResponse>()
+                .completeOnTimeout(response, path.equals("/v1/time") ? 200 : 0, TimeUnit.MILLISECONDS);
+        var hasPaused = new AtomicBoolean();
+        network.onRequest = request -> {
+            synchronized (hasPaused) {
+                if (request.path().equals(attachesProofs ? "/v1/lookup" : "/v1/time") && !hasPaused.getAndSet(true)) {
+                    network.timeOffsetMillis = (400 - rootAgeSeconds) * 1000L;
+                    network.publishScore(2);
+                    network.timeOffsetMillis = 400_000;
+                    clock.advanceBoth(Duration.ofSeconds(400));
+                }
+            }
+        };
+        try (FinchpostClient client = network.configureClient()
+                .clock(clock)
+                .minTimeSource(TimeSource.PROOF)
+                .build()) {
+            CompletableFuture<CompanyPage> lookup = client.lookupCompany(COMPANY, 0);
+            if (rootAgeSeconds == 0) {
+                assertThat(lookup.join().timeSource()).isEqualTo(TimeSource.PROOF);
+            } else {
+                assertThatThrownBy(lookup::join).hasMessageContaining("stale");
+            }
+        }
+    }
+
+    @Test
+    void proofOfAnEarlierKeyEpochThanTheAnswerIsRequestedElsewhere() throws IOException {
+        ClientBuilder builder = network.configureClient();
+        network.startEpoch(false);
+        network.publishScore(2);
+        // A key-epoch check or an answer of the origin would let the client adopt the rotation.
+        network.origin.behavior = (path, response) ->
+                (path.equals("/v1/time") ? FakeNetwork.HONEST : FakeNetwork.BUSY).respond(path, response);
+        mirror.timeNetwork = new FakeNetwork();
+        try (FinchpostClient client = builder.build()) {
+            CompanyPage page = client.lookupCompany(COMPANY, 0).join();
+            assertThat(page.version()).isEqualTo(2);
+            assertThat(page.timeSource()).isEqualTo(TimeSource.PROOF);
         }
     }
 

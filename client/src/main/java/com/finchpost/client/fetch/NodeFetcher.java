@@ -41,7 +41,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class NodeFetcher {
     private static final Base64.Encoder BASE64URL = Base64.getUrlEncoder().withoutPadding();
-    private static final TrustChain EMPTY_CHAIN = new TrustChain(List.of());
+    public static final TrustChain EMPTY_CHAIN = new TrustChain(List.of());
     private static final int MAX_QUOTED_LENGTH = 200;
     private static final int STATUS_OK = 200;
     private static final int STATUS_BEHIND = 409;
@@ -178,8 +178,9 @@ public final class NodeFetcher {
                 null);
     }
 
-    /** Returns a verified proof of the nonce of {@code timeRequest}. */
-    public TimeProof fetchTime(NodeAddress node, TimeRequest timeRequest, boolean closesConnection, Duration timeout)
+    /** Returns a verified proof of the nonce of {@code timeRequest}, of no key epoch that {@code chain} retires. */
+    public TimeProof fetchTime(
+            NodeAddress node, TimeRequest timeRequest, TrustChain chain, boolean closesConnection, Duration timeout)
             throws AttemptException, InterruptedException {
         try {
             String target = ReadPaths.TIME + "?" + timeRequest.formatParameters()
@@ -191,9 +192,7 @@ public final class NodeFetcher {
                 throw describeForeignResponse(e);
             }
             return verifyTime(
-                    proof,
-                    timeRequest,
-                    resolveSigner(node, EMPTY_CHAIN, proof.time().keyEpoch(), timeout));
+                    proof, timeRequest, resolveSigner(node, chain, proof.time().keyEpoch(), timeout));
         } catch (VerificationException e) {
             throw AttemptException.ofRejection(e);
         }

@@ -20,6 +20,7 @@ import com.finchpost.protocol.time.AcceptedProofs;
 import com.finchpost.protocol.time.TimeProof;
 import com.finchpost.protocol.tree.TreeId;
 import com.finchpost.protocol.trust.AcceptanceRules;
+import com.finchpost.protocol.trust.TrustChain;
 import com.finchpost.protocol.version.SignedRoot;
 import com.finchpost.protocol.version.VersionHeader;
 import com.finchpost.transport.ProgressListener;
@@ -53,6 +54,9 @@ public final class TimeSynchronizer {
 
     /** Requests share a nonce for this long, which raises the upper bound on the present by at most as much. */
     private static final long MAX_NONCE_AGE_MILLIS = 1_000;
+
+    /** Limits the repetitions for late proofs. The last proof is kept even if it is late, as it is still an upper bound. */
+    private static final int MAX_REQUESTS_PER_PROOF = 3;
 
     /** {@code created} precedes every request, so a node that delays the proof can only make answers look older. */
     private record Nonce(Hash value, ClockReading created) {}
@@ -127,7 +131,7 @@ public final class TimeSynchronizer {
         if (bound.readState((state, now) -> state.isRenewalDue(accepted, now))
                 && (nowMillis >= nextRenewalMillis || !hasCoveredProof())) {
             nextRenewalMillis = nowMillis + RENEWAL_RETRY_MILLIS;
-            var _ = joinSearch(accepted);
+            var _ = joinSearch(NodeFetcher.EMPTY_CHAIN, accepted);
         }
     }
 
@@ -159,7 +163,7 @@ public final class TimeSynchronizer {
         NodeFetcher.FetchedAnswer fetched = fetcher.fetchAnswer(
                 node, tree, query, nonce == null ? null : new TimeRequest(nonce.value(), accepted), timeout, progress);
         TimeProof provenTime = fetched.provenTime();
-        if (nonce != null && provenTime != null) {
+        if (nonce != null && provenTime != null && !discardIfLate(provenTime, nonce)) {
             recordProof(provenTime, nonce);
             cancelSearch();
         }
@@ -228,7 +232,7 @@ public final class TimeSynchronizer {
     /** Renews the device's evidence through {@code node}, which then closes the connection. */
     boolean tryRefreshOriginProof(NodeAddress node, Duration timeout) throws InterruptedException {
         try {
-            var _ = requestProof(node, AcceptedProofs.ORIGIN, true, timeout, null);
+            var _ = requestProof(node, NodeFetcher.EMPTY_CHAIN, AcceptedProofs.ORIGIN, true, timeout, null);
             return true;
         } catch (AttemptException _) {
             return false;
@@ -252,7 +256,7 @@ public final class TimeSynchronizer {
                 if (count == MAX_SEARCHES_PER_ANSWER) {
                     return verdict;
                 }
-                awaited = joinSearch(requested);
+                awaited = joinSearch(pending.getChain(), requested);
                 awaited.awaitingRoot = root;
             }
             awaited.search.markAwaited(pending.getNode());
@@ -284,7 +288,7 @@ public final class TimeSynchronizer {
     private Verdict renewAtAnsweringNode(RootTime root, PendingAnswer pending, AcceptedProofs requested)
             throws AttemptException, InterruptedException {
         try {
-            var _ = requestProof(pending.getNode(), requested, false, REQUEST_TIMEOUT, null);
+            var _ = requestProof(pending.getNode(), pending.getChain(), requested, false, REQUEST_TIMEOUT, null);
         } catch (AttemptException e) {
             if (e.getRejection().isPresent()) {
                 throw e;
@@ -305,10 +309,10 @@ public final class TimeSynchronizer {
         return new RootTime(root.header().keyEpoch(), root.header().timestampMillis());
     }
 
-    private synchronized RunningSearch joinSearch(AcceptedProofs requested) {
+    private synchronized RunningSearch joinSearch(TrustChain chain, AcceptedProofs requested) {
         RunningSearch current = searches.get(requested);
         if (current == null) {
-            current = new RunningSearch(requested);
+            current = new RunningSearch(chain, requested);
             executor.execute(current);
             searches.put(requested, current);
         }
@@ -317,19 +321,39 @@ public final class TimeSynchronizer {
 
     private TimeProof requestProof(
             NodeAddress node,
+            TrustChain chain,
             AcceptedProofs requested,
             boolean closesConnection,
             Duration timeout,
             @Nullable RunningSearch owner)
             throws AttemptException, InterruptedException {
-        Nonce nonce = getOrCreateNonce();
-        TimeProof proof = fetcher.fetchTime(node, new TimeRequest(nonce.value(), requested), closesConnection, timeout);
+        Nonce nonce;
+        TimeProof proof;
+        int requestCount = 0;
+        do {
+            nonce = getOrCreateNonce();
+            proof = fetcher.fetchTime(
+                    node, new TimeRequest(nonce.value(), requested), chain, closesConnection, timeout);
+        } while (++requestCount < MAX_REQUESTS_PER_PROOF && discardIfLate(proof, nonce));
         synchronized (this) {
             recordProof(proof, nonce);
             // A renewal must not join a search that already has its proof, and so sends no further request.
             searches.remove(requested, owner);
         }
         return proof;
+    }
+
+    /**
+     * Returns whether {@code nonce} is older than a request's timeout. If the client paused before the proof was signed,
+     * its upper bound would count the pause twice. The origin's timestamp still raises the lower bound.
+     */
+    private boolean discardIfLate(TimeProof proof, Nonce nonce) {
+        boolean isLate = ClockReading.of(clock).measureMillisSince(nonce.created()) > REQUEST_TIMEOUT.toMillis();
+        if (isLate && proof.delegation() == null) {
+            var signed = new RootTime(proof.time().keyEpoch(), proof.time().timestampMillis());
+            bound.updateState((state, now) -> state.observeRoot(signed, now));
+        }
+        return isLate;
     }
 
     private synchronized Nonce getOrCreateNonce() {
@@ -368,13 +392,13 @@ public final class TimeSynchronizer {
         /** Guarded by the synchronizer. */
         private @Nullable RootTime awaitingRoot;
 
-        RunningSearch(AcceptedProofs requested) {
+        RunningSearch(TrustChain chain, AcceptedProofs requested) {
             this.requested = requested;
             askedUrls.clear();
             search = searcher.startTimeSearch(attempt -> {
                 askedUrls.add(attempt.getNode().url());
                 return Optional.of(new SearchTask.Accepted<>(
-                        requestProof(attempt.getNode(), requested, false, attempt.getTimeout(), this), 0));
+                        requestProof(attempt.getNode(), chain, requested, false, attempt.getTimeout(), this), 0));
             });
         }
 

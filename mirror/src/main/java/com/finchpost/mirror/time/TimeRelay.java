@@ -6,6 +6,7 @@ import com.finchpost.mirror.peer.Peer;
 import com.finchpost.mirror.peer.PeerTable;
 import com.finchpost.mirror.peer.Service;
 import com.finchpost.protocol.ReadPaths;
+import com.finchpost.protocol.RejectionReason;
 import com.finchpost.protocol.VerificationException;
 import com.finchpost.protocol.codec.Hash;
 import com.finchpost.protocol.directory.DirectoryEntry;
@@ -199,6 +200,12 @@ public final class TimeRelay implements TimeSource {
     private TimeProof decodeAuthenticProof(byte[] body, Hash batchRoot) throws VerificationException {
         TimeProof proof = TimeProof.decode(body);
         replica.selectTrustRoot(proof.time().keyEpoch()).verifyTime(proof, batchRoot, accepted);
+        // A signer that missed a rotation proves nothing about this mirror's answers.
+        if (!TimeService.isCurrentEpoch(replica, proof.time().keyEpoch())) {
+            throw new VerificationException(
+                    RejectionReason.OLD_EPOCH,
+                    "the time proof is of the retired key epoch " + proof.time().keyEpoch());
+        }
         return proof;
     }
 

@@ -148,7 +148,7 @@ public final class TimeService implements TimeSourceSelector {
     }
 
     /** False once a root of a later epoch is served, or a recovery has voided {@code keyEpoch}. */
-    private static boolean isCurrentEpoch(Replica replica, long keyEpoch) {
+    static boolean isCurrentEpoch(Replica replica, long keyEpoch) {
         SignedRoot root = replica.getActiveRoot();
         return (root == null || root.header().keyEpoch() <= keyEpoch)
                 && replica.selectTrustRoot(keyEpoch).getKeyEpoch() == keyEpoch;

@@ -11,11 +11,18 @@ import com.finchpost.protocol.testing.TestNetwork;
 import com.finchpost.protocol.time.AcceptedProofs;
 import com.finchpost.protocol.time.SignedTime;
 import com.finchpost.protocol.time.TimeProof;
+import com.finchpost.protocol.tree.TreeId;
+import com.finchpost.protocol.version.SignedRoot;
+import com.finchpost.protocol.version.VersionHeader;
 import com.finchpost.replica.BinaryParameters;
+import com.finchpost.replica.Replica;
 import com.finchpost.replica.testing.TestOrigin;
 import com.finchpost.replica.testing.TestServer;
 import com.finchpost.server.Metrics;
+import com.finchpost.store.StoreSnapshot;
+import com.finchpost.store.TopTree;
 import com.finchpost.transport.HttpResponse;
+import java.time.InstantSource;
 import java.util.List;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -113,13 +120,7 @@ class TimeRelayTest extends FleetTestBase {
     void timeProofWithAnAppendedSignatureIsNotRelayed() throws Exception {
         sealVersion(List.of(), true);
         TestMirror mirror = startMirror("mirror", "europe", List.of());
-        var relay = new TimeRelay(
-                AcceptedProofs.ORIGIN,
-                mirror.peers(),
-                mirror.holders(),
-                mirror.replica(),
-                mirror.server().getTransport(),
-                new Metrics());
+        TimeRelay relay = createRelay(mirror, mirror.replica());
         Hash nonce = new Hash(1, 0, 0, 0);
         SignedTime time = TestOrigin.signTime(nonce).join().time();
         var padded = new SignedTime(
@@ -131,6 +132,48 @@ class TimeRelayTest extends FleetTestBase {
 
         assertThatThrownBy(() -> relay.verifyUpstreamProof("", new TimeProof(padded, List.of()).encode(), nonce))
                 .hasMessageContaining("more than one signature");
+    }
+
+    @Test
+    void proofOfAnEarlierKeyEpochThanTheRootIsNotRelayedAndBansNobody() throws Exception {
+        sealVersion(List.of(), true);
+        TestMirror mirror = startMirror("mirror", "europe", List.of());
+        TestMirror upstream = startMirror("upstream", "europe", List.of());
+        TestNetwork rotated = TestNetwork.createEpoch(2, false);
+        Replica replica = closeAfterTest(
+                new Replica(List.of(TestOrigin.NETWORK.trustRoot(), rotated.trustRoot()), InstantSource.system()));
+        TimeRelay relay = createRelay(mirror, replica);
+        Hash nonce = new Hash(1, 0, 0, 0);
+        byte[] proof = TestOrigin.signTime(nonce).join().encode();
+        assertThat(relay.verifyProof(proof, nonce).time().keyEpoch()).isEqualTo(1);
+
+        StoreSnapshot snapshot = origin.getStore().openSnapshot();
+        TopTree topTree = snapshot.getTopTree(TreeId.DATA);
+        var header = new VersionHeader(
+                TestNetwork.NETWORK_ID,
+                2,
+                100,
+                System.currentTimeMillis(),
+                TestOrigin.BUCKET_BITS,
+                topTree.getRootHash(),
+                snapshot.getBucketHash(TreeId.DIRECTORY, 0));
+        replica.publish(header, topTree, snapshot);
+        replica.activate(SignedRoot.sign(header, rotated.onlineKey()));
+
+        assertThatThrownBy(() -> relay.verifyProof(proof, nonce)).hasMessageContaining("retired key epoch 1");
+        assertThatThrownBy(() -> relay.verifyUpstreamProof(upstream.entry().url(), proof, nonce))
+                .hasMessageContaining("retired key epoch 1");
+        assertThat(mirror.peers().getPeer(upstream.entry()).isBanned()).isFalse();
+    }
+
+    private static TimeRelay createRelay(TestMirror mirror, Replica replica) {
+        return new TimeRelay(
+                AcceptedProofs.ORIGIN,
+                mirror.peers(),
+                mirror.holders(),
+                replica,
+                mirror.server().getTransport(),
+                new Metrics());
     }
 
     private static HttpResponse requestTime(TestMirror mirror, Hash nonce) {
