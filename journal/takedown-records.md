@@ -13,7 +13,7 @@ The options were compared by argument, and only the chosen ones were built.
 | Question | Option | Verdict |
 |---|---|---|
 | Deletes that are no takedowns | Leave them out of `RemovedKeys` | A late event could put back a review that the database removed and `diff` deleted |
-| | A table of exceptions (chosen) | Losing it only refuses too much, so it needs no journal |
+| | A table of exceptions (chosen) | Losing an exception only refuses too much. Only [a move's destination](bugs/takedown-misses-move-after-restore.md) needs a journal |
 | A cut-off dump | Require a record count or a last line | Breaks every deployed job, and misses a query that returns too few rows |
 | | The next dump restores it (chosen) | An outdated dump restores it too. Only a `delete` or `review takedown` holds against any dump |
 | Naming the takedown to lift | A new member with the takedown's version | Would keep the score in the same transaction, but duplicates a condition that exists |

@@ -11,3 +11,4 @@
 **Cost.** None.
 
 **Tests.** `ArchiveRestoreTest.backupWithoutEditVersionsRefusesAConditionOnItsVersions`. The tester's script waits for exactly log format 5, which a restore now skips; it was rerun waiting for format 6.
+An independent tester confirmed that the test is as strict as the script, and that both its cases fail without the fix.

@@ -11,3 +11,4 @@
 **Cost.** None.
 
 **Tests.** `NetworkCreatorTest.nodeDirectoryReplacesTheMembersOfAnEarlierNodeOnItsHost`. `OperatorCommandsTest` and the fixture script took the file's existence for a saved change, and now wait for its content.
+An independent tester confirmed by reading that both are as strict as before.
