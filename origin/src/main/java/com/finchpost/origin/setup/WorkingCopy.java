@@ -367,7 +367,9 @@ final class WorkingCopy implements Closeable {
                 restoreVersion(sources, store, target);
                 recovered = target;
                 try (WriteTransaction transaction = store.records().beginTransaction()) {
-                    UnrecordedEdits.recordLastVersion(transaction, target.version());
+                    // Mirrors also lack the order of the edits within that version, so a condition cannot name it
+                    // either.
+                    UnrecordedEdits.recordLastVersion(transaction, target.version() + 1);
                     SellerIndex.addUnnamedCompanies(transaction);
                     transaction.commit(Durability.SYNC);
                 }

@@ -218,10 +218,12 @@ class RestoreTest {
         long plannedVersion = origin.nodes.get("origin").getStatus().signedVersion();
         awaitMirror("first", writeEdit("takedown", DELETE, ADMIN));
         origin.stopNodes();
-        runCommand(CONFIRMED_RESTORE);
+        String output = runCommand(CONFIRMED_RESTORE);
+        long recoveredVersion = Long.parseLong(output.replaceFirst("(?s).*Recovered version (\\d+).*", "$1"));
         startRestoredOriginAndLookUp();
 
         assertThat(putIfUnchangedSince(plannedVersion).toString()).contains("precedes a restore from mirrors");
+        assertThat(putIfUnchangedSince(recoveredVersion).toString()).contains("precedes a restore from mirrors");
 
         assertThat(lookUpOnRestoredOrigin()).doesNotContain("defamatory");
         assertThat(putIfUnchangedSince(origin.nodes.get("origin").getStatus().signedVersion())

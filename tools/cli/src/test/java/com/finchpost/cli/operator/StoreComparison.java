@@ -58,6 +58,7 @@ final class StoreComparison {
             "region/",
             "edit/",
             "company-edit/",
+            "trailing-takedown/",
             "withdrawn/",
             "unrecorded-edits");
 
